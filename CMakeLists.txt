@@ -7,6 +7,10 @@ set(CMAKE_CXX_EXTENSIONS OFF)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY "${PROJECT_BINARY_DIR}")
 
+# Paths in the cache's keys are relative, so all checkouts on a host share its entries.
+set(CMAKE_CXX_COMPILER_LAUNCHER env CCACHE_BASEDIR=${PROJECT_SOURCE_DIR} CCACHE_NOHASHDIR=1
+  CCACHE_DEPEND=1 ccache)
+
 option(WAYBILL_FUZZERS "Build the libFuzzer programs" OFF)
 set(WAYBILL_LINKER mold CACHE STRING "Value of -fuse-ld")
 set(WAYBILL_SANITIZERS "" CACHE STRING "Value of -fsanitize, for example address,undefined")

@@ -14,7 +14,7 @@ compiled fmt's formatting code. `src/base/fmt_library.cc` now compiles it once. 
 |---|---|---|
 | `query/aggregation/accumulator.cc` | 6.0 / 2.9 | 15.8 / 3.7 |
 | `router/write/multi_write.cc` | 9.3 / 5.6 | 20.7 / 14.0 |
-| `shard/execution/compiled_statement.cc` | 7.8 / 4.5 | 14.8 / 10.0 |
+| `shard/write/compiled_statement.cc` | 7.8 / 4.5 | 14.8 / 10.0 |
 
 ## Other options
 

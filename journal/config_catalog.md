@@ -10,7 +10,7 @@ between any two, and a router repeats its request without knowing how far it got
 - A log entry is a set of records to write and remove. Applying it decides nothing.
 - The primary has at most one uncommitted entry. Every change is therefore planned against committed state and is a
   compare-and-set; commit and abort of a migration need no further mechanism.
-- A command is a goal, and a pure function returns the next change toward it (`src/config/plan.h`). A first attempt, a
+- A command is a goal, and a pure function returns the next change toward it (`src/config/commands/plan.h`). A first attempt, a
   retry and a retry on a new primary are the same code.
 - Coordinators derive their work from the records alone, so a new primary needs no recovery procedure. It resumes an
   undecided migration instead of aborting it.

@@ -20,7 +20,7 @@ of memory is not. The manual keeps the assumption, and now says to reboot such a
 | One member is gone and one has rebooted | The rebooted one has an old disk, and the missing one the only copy of a write | Lose that write |
 | Two members run after a power cut, or after the upgrade from commit b21c06d | The same | The same |
 | Two empty members at the first start | Two lost disks, and a third with all data | Form a second, empty set |
-| A shard's majority has rebooted, and the config service is down | [Two old disks beside a removed member](removed_member_was_elected.md) | Elect the removed member |
+| A shard's majority has rebooted, and the config service is down | [Two old disks beside a removed member](bugs/removed_member_was_elected.md) | Elect the removed member |
 
 Each has a majority with a fault, and the brief prefers a refusal to a guess. `trust-disk` lets an operator supply what the members cannot know. A single reboot delays nothing.
 

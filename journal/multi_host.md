@@ -257,7 +257,7 @@ refusals and timeouts, one election and no wrong answer. It was behind from its 
   [three later changes](router_neighbours.md#three-neighbours-without-a-margin).
 - The generators missed the start of the fault schedule, because they were still draining. So the failovers in the manual are the earlier run's.
 
-[Runs on one host](backlog_after_pause.md) did not confirm the guess.
+[Runs on one host](bugs/backlog_after_pause.md) did not confirm the guess.
 
 ## Not tried
 

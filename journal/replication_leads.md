@@ -9,7 +9,7 @@ Each was tried on real processes, on a shared host with a load average of 40 to 
 | An entry fails to apply on every member | 75 s of random operators on documents of up to 2 MB, which are logged as patches and fragments, with 56 moves, drops and index builds and 28 kills; and 39 rounds of `replica_set_faults.py` | No `apply_failed`, and `compare-members` passed |
 
 By reading, an entry fails to apply if a block that its patch or its fragments need is damaged, or if a program error has produced it. The first is
-[repaired](different_damage_on_every_member.md). In the second case the set has no primary, on purpose: the entry may have been acknowledged, and skipping it would lose it
+[repaired](bugs/different_damage_on_every_member.md). In the second case the set has no primary, on purpose: the entry may have been acknowledged, and skipping it would lose it
 and every patch that builds on it.
 
 An earlier promise check logged `apply_failed` five times. I found no copy of those logs, so their cause is unknown. A follower that meets injected damage logs

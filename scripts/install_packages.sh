@@ -6,7 +6,7 @@ packages=()
 for group in "$@"; do
   case "$group" in
     build)
-      packages+=(clang-19 cmake ninja-build mold protobuf-compiler libabsl-dev libbenchmark-dev
+      packages+=(ccache clang-19 cmake ninja-build mold protobuf-compiler libabsl-dev libbenchmark-dev
         libboost1.81-dev libbson-dev libbz2-dev libcli11-dev libfmt-dev libgmock-dev libgtest-dev
         libidn-dev libintelrdfpmath-dev libjemalloc-dev liblz4-dev libpcre2-dev libprotobuf-dev
         librapidcheck-dev librocksdb-dev libsnappy-dev libssl-dev libtomlplusplus-dev

@@ -2,7 +2,7 @@
 
 #include "backup/backup_files.h"
 #include "backup/cluster_snapshot.h"
-#include "config/index_plans.h"
+#include "config/commands/index_plans.h"
 #include "runtime/executor.h"
 #include "shard/ownership/schema.h"
 

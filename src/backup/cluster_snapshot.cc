@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <limits>
 
-#include "config/catalog_storage.h"
-#include "config/cluster_plans.h"
+#include "config/catalog/catalog_storage.h"
+#include "config/commands/cluster_plans.h"
 #include "messages/config_methods.h"
 #include "messages/shard_record.h"
 #include "shard/conversions.h"

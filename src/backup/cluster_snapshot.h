@@ -6,9 +6,9 @@
 #include <set>
 
 #include "backup/job.h"
-#include "config/catalog.h"
+#include "config/catalog/catalog.h"
 #include "replication/methods.h"
-#include "storage/snapshot.h"
+#include "storage/store/snapshot.h"
 
 namespace waybill::backup {
 

@@ -1,7 +1,7 @@
 #include "backup/job.h"
 
 #include "backup/backup_files.h"
-#include "config/shard_registration.h"
+#include "config/topology/shard_registration.h"
 #include "messages/node_methods.h"
 #include "messages/shard_methods.h"
 #include "runtime/executor.h"

@@ -14,7 +14,7 @@
 #include "runtime/real/crash_report.h"
 #include "runtime/real/resource_shortage.h"
 #include "runtime/real/socket_address.h"
-#include "storage/rocksdb_engine.h"
+#include "storage/rocksdb/rocksdb_engine.h"
 
 namespace waybill::cluster {
 namespace {

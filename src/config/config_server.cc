@@ -6,15 +6,15 @@
 
 #include "config/balancer/balancer.h"
 #include "config/balancer/primary_balancer.h"
-#include "config/catalog_verifier.h"
-#include "config/cluster_plans.h"
-#include "config/collection_coordinator.h"
-#include "config/command_service.h"
-#include "config/membership_monitor.h"
-#include "config/migration_coordinator.h"
-#include "config/read_service.h"
-#include "config/router_relay.h"
-#include "config/shard_reset.h"
+#include "config/commands/cluster_plans.h"
+#include "config/commands/command_service.h"
+#include "config/commands/read_service.h"
+#include "config/commands/router_relay.h"
+#include "config/operations/collection_coordinator.h"
+#include "config/operations/migration_coordinator.h"
+#include "config/reconciliation/catalog_verifier.h"
+#include "config/reconciliation/shard_reset.h"
+#include "config/topology/membership_monitor.h"
 
 namespace waybill::config {
 namespace {

@@ -6,7 +6,7 @@
 #include "replication/replica.h"
 #include "rpc/client.h"
 #include "rpc/server.h"
-#include "storage/store.h"
+#include "storage/store/store.h"
 
 namespace waybill::config {
 

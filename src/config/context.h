@@ -1,8 +1,8 @@
 #pragma once
 
-#include "config/catalog_log.h"
+#include "config/catalog/catalog_log.h"
 #include "config/options.h"
-#include "config/shard_connections.h"
+#include "config/topology/shard_connections.h"
 
 namespace waybill::config {
 

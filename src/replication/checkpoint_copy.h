@@ -13,7 +13,7 @@
 #include "rpc/client.h"
 #include "runtime/file_system.h"
 #include "runtime/task_group.h"
-#include "storage/io_budget.h"
+#include "storage/disk/io_budget.h"
 
 namespace waybill::replication {
 

@@ -6,7 +6,7 @@
 #include "replication/entry.h"
 #include "replication/options.h"
 #include "rpc/server.h"
-#include "storage/store.h"
+#include "storage/store/store.h"
 
 namespace waybill::replication {
 

@@ -8,8 +8,8 @@
 
 #include "replication/entry.h"
 #include "runtime/task.h"
-#include "storage/snapshot.h"
-#include "storage/write_batch.h"
+#include "storage/store/snapshot.h"
+#include "storage/store/write_batch.h"
 
 namespace waybill::replication {
 

@@ -6,7 +6,7 @@
 #include "rpc/client.h"
 #include "rpc/server.h"
 #include "shard/options.h"
-#include "storage/store.h"
+#include "storage/store/store.h"
 
 namespace waybill::shard {
 

@@ -1,7 +1,7 @@
 #include "simulation/fault_injector.h"
 
 #include "replication/protocol.h"
-#include "storage/store.h"
+#include "storage/store/store.h"
 
 namespace waybill::simulation {
 

@@ -2,7 +2,7 @@
 
 #include "replication/replica.h"
 #include "storage/memory_engine.h"
-#include "storage/store.h"
+#include "storage/store/store.h"
 
 namespace waybill::simulation {
 

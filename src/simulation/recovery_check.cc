@@ -6,7 +6,7 @@
 #include "shard/state/storage_keys.h"
 #include "simulation/index_workload.h"
 #include "simulation/serial_workload.h"
-#include "storage/store.h"
+#include "storage/store/store.h"
 
 namespace waybill::simulation {
 namespace {

@@ -1,6 +1,6 @@
 #include "simulation/replica_monitor.h"
 
-#include "storage/store.h"
+#include "storage/store/store.h"
 
 namespace waybill::simulation {
 

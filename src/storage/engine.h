@@ -11,8 +11,8 @@
 #include <vector>
 
 #include "base/result.h"
-#include "storage/ballast.h"
-#include "storage/rate_limiter.h"
+#include "storage/disk/ballast.h"
+#include "storage/disk/rate_limiter.h"
 #include "storage/types.h"
 
 namespace waybill::storage {

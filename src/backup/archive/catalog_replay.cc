@@ -1,6 +1,6 @@
 #include "backup/archive/catalog_replay.h"
 
-#include "config/index_plans.h"
+#include "config/commands/index_plans.h"
 #include "routing/routing_table.h"
 
 namespace waybill::backup {

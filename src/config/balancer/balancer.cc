@@ -4,7 +4,7 @@
 #include <ranges>
 
 #include "config/balancer/boundary_policy.h"
-#include "config/catalog_verifier.h"
+#include "config/reconciliation/catalog_verifier.h"
 #include "messages/shard_methods.h"
 
 namespace waybill::config {

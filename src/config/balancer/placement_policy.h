@@ -2,8 +2,8 @@
 
 #include <vector>
 
+#include "config/commands/range_plans.h"
 #include "config/options.h"
-#include "config/range_plans.h"
 #include "messages/shard_administration.pb.h"
 
 namespace waybill::config {

@@ -5,9 +5,9 @@
 #include <string>
 #include <vector>
 
-#include "config/cluster_plans.h"
-#include "config/collection_plans.h"
-#include "config/range_plans.h"
+#include "config/commands/cluster_plans.h"
+#include "config/commands/collection_plans.h"
+#include "config/commands/range_plans.h"
 #include "document/json.h"
 
 namespace waybill::config {

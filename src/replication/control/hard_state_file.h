@@ -7,7 +7,7 @@
 #include "replication/log/segment.h"
 #include "replication/options.h"
 #include "runtime/runtime.h"
-#include "storage/ballast.h"
+#include "storage/disk/ballast.h"
 
 namespace waybill::replication {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "runtime/executor.h"
-#include "storage/disk_space.h"
+#include "storage/disk/disk_space.h"
 
 namespace waybill::replication {
 namespace {

@@ -9,7 +9,7 @@
 #include "replication/log/entry_cache.h"
 #include "replication/log/recovery.h"
 #include "replication/log/segment_pool.h"
-#include "storage/ballast.h"
+#include "storage/disk/ballast.h"
 
 namespace waybill::replication {
 

@@ -8,7 +8,7 @@
 #include "replication/options.h"
 #include "runtime/file_system.h"
 #include "runtime/task_group.h"
-#include "storage/ballast.h"
+#include "storage/disk/ballast.h"
 
 namespace waybill::replication {
 

@@ -9,7 +9,7 @@
 #include "replication/replica.h"
 #include "replication/replica_set_client.h"
 #include "simulated_runtime/simulated_runtime.h"
-#include "storage/store.h"
+#include "storage/store/store.h"
 
 // A simulated replica set whose state machine stores each command under its log index.
 namespace waybill::replication::testing {

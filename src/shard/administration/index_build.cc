@@ -3,12 +3,12 @@
 
 #include "shard/administration/operation_runner.h"
 #include "shard/administration/schema_changes.h"
-#include "shard/execution/document_writer.h"
-#include "shard/execution/match_batch.h"
 #include "shard/index/entry_sorter.h"
 #include "shard/index/index_entry.h"
 #include "shard/ownership/catalog_changes.h"
 #include "shard/state/paced_read.h"
+#include "shard/write/document_writer.h"
+#include "shard/write/match_batch.h"
 
 namespace waybill::shard {
 namespace {

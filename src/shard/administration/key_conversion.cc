@@ -4,11 +4,11 @@
 #include "messages/shard_methods.h"
 #include "runtime/executor.h"
 #include "shard/administration/conversion_peers.h"
-#include "shard/execution/document_writer.h"
 #include "shard/ownership/catalog_changes.h"
 #include "shard/sessions/session_records.h"
 #include "shard/statistics/statistics.h"
-#include "storage/range_reader.h"
+#include "shard/write/document_writer.h"
+#include "storage/store/range_reader.h"
 
 namespace waybill::shard {
 namespace {

@@ -2,8 +2,8 @@
 #include "runtime/executor.h"
 #include "shard/administration/operation_runner.h"
 #include "shard/administration/schema_changes.h"
-#include "shard/execution/document_writer.h"
 #include "shard/ownership/catalog_changes.h"
+#include "shard/write/document_writer.h"
 
 namespace waybill::shard {
 namespace {

@@ -4,7 +4,7 @@
 #include "shard/administration/config_record.h"
 #include "shard/conversions.h"
 #include "shard/ownership/catalog_changes.h"
-#include "storage/range_reader.h"
+#include "storage/store/range_reader.h"
 
 namespace waybill::shard {
 namespace {

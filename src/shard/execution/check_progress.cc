@@ -1,5 +1,5 @@
-#include "shard/execution/read_authority.h"
-#include "shard/execution/reads.h"
+#include "shard/read/read_authority.h"
+#include "shard/read/reads.h"
 
 namespace waybill::shard {
 

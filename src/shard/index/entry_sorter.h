@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "storage/sorted_run.h"
+#include "storage/store/sorted_run.h"
 
 namespace waybill::shard {
 

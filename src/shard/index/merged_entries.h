@@ -8,7 +8,7 @@
 #include <string_view>
 
 #include "shard/index/index_set.h"
-#include "storage/snapshot.h"
+#include "storage/store/snapshot.h"
 
 namespace waybill::shard {
 

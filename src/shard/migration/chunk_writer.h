@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "messages/migration.pb.h"
-#include "shard/execution/document_writer.h"
+#include "shard/write/document_writer.h"
 
 namespace waybill::shard {
 

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "shard/execution/document_writer.h"
 #include "shard/ownership/catalog_changes.h"
 #include "shard/state/paced_read.h"
+#include "shard/write/document_writer.h"
 
 namespace waybill::shard {
 namespace {

@@ -3,7 +3,7 @@
 #include "document/builder.h"
 #include "runtime/executor.h"
 #include "shard/state/storage_keys.h"
-#include "storage/sorted_run.h"
+#include "storage/store/sorted_run.h"
 
 namespace waybill::shard {
 namespace {

@@ -8,7 +8,7 @@
 #include "runtime/runtime.h"
 #include "shard/index/first_entry_cache.h"
 #include "shard/options.h"
-#include "storage/store.h"
+#include "storage/store/store.h"
 
 namespace waybill::shard {
 

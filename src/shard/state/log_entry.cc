@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "base/bytes.h"
-#include "storage/sorted_run.h"
+#include "storage/store/sorted_run.h"
 
 namespace waybill::shard {
 namespace {

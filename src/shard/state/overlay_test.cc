@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "storage/sorted_run.h"
+#include "storage/store/sorted_run.h"
 
 namespace waybill::shard {
 namespace {

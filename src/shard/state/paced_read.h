@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "storage/range_reader.h"
+#include "storage/store/range_reader.h"
 
 namespace waybill::shard {
 

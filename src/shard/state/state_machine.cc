@@ -12,7 +12,7 @@
 #include "shard/state/patch.h"
 #include "shard/state/shard_key_cache.h"
 #include "shard/state/storage_keys.h"
-#include "storage/range_reader.h"
+#include "storage/store/range_reader.h"
 
 namespace waybill::shard {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "shard/execution/read_authority.h"
 #include "shard/ownership/ownership_check.h"
+#include "shard/read/read_authority.h"
 #include "shard/statistics/index_sizes.h"
 #include "shard/statistics/statistics.h"
 

@@ -2,7 +2,7 @@
 
 #include "replication/methods.h"
 #include "simulation/scenarios/scenario.h"
-#include "storage/store.h"
+#include "storage/store/store.h"
 
 namespace waybill::simulation {
 namespace {

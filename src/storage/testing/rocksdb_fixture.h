@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "runtime/real/real_runtime.h"
-#include "storage/rocksdb_engine.h"
+#include "storage/rocksdb/rocksdb_engine.h"
 #include "storage/testing/store_helpers.h"
 
 namespace waybill::storage {

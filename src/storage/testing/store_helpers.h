@@ -6,7 +6,7 @@
 #include <optional>
 #include <string>
 
-#include "storage/store.h"
+#include "storage/store/store.h"
 
 namespace waybill::storage {
 

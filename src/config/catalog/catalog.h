@@ -1,0 +1,83 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <ranges>
+#include <set>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+#include "config/catalog.pb.h"
+#include "config/catalog/range_map.h"
+#include "document/shard_key_pattern.h"
+#include "messages/collection_metadata.h"
+#include "messages/config.pb.h"
+
+namespace waybill::config {
+
+inline constexpr std::uint32_t catalog_format_version = 1;
+
+struct Collection {
+  const std::string& get_name() const { return record.metadata().name(); }
+  IncarnationId get_incarnation() const { return get_table().get_incarnation(); }
+  const routing::RoutingTable& get_table() const { return ranges.get_table(); }
+  bool is_active() const { return record.state() == CollectionRecord::ACTIVE; }
+  bool is_visible() const {
+    return record.state() != CollectionRecord::CREATING && !record.has_tombstones();
+  }
+  messages::CollectionReference make_reference() const {
+    return messages::make_reference(record.metadata());
+  }
+  document::ShardKeyPattern parse_shard_key() const;
+  // Returns an encoded bound as JSON, for messages.
+  std::string format_bound(std::string_view bound) const;
+
+  CollectionRecord record;
+  RangeMap ranges;
+};
+
+// The committed catalog, except for the session marks, which stay on disk. Pointers into it are
+// valid until the next change, so never across a suspension.
+struct Catalog {
+  void apply_change(const CatalogChange& change);
+
+  const Collection* find_collection(std::string_view name) const;
+  // Returns null unless `incarnation` is the name's current one.
+  const Collection* find_collection(std::string_view name, IncarnationId incarnation) const;
+  // Returns the entries of `collections` that belong to `database`.
+  auto find_collections(const std::string& database) const {
+    // '/' follows '.' in ASCII.
+    return std::ranges::subrange(collections.lower_bound(database + '.'),
+                                 collections.lower_bound(database + '/'));
+  }
+  // Fails with stale_routing if the reference is outdated.
+  Result<const Collection*> resolve_collection(
+      const messages::CollectionReference& reference) const;
+  // Fails with shard_not_found.
+  Result<const messages::ShardRecord*> resolve_shard(std::string_view name) const;
+  const MigrationRecord* find_migration(MigrationId id) const;
+  // Returns the migration whose decision `shard` has not logged, or null.
+  const MigrationRecord* find_unfinished_migration(ShardId shard) const;
+  // In collections of any state.
+  std::size_t count_owned_ranges(ShardId shard) const;
+  // Returns the shards that are not draining.
+  std::vector<ShardId> get_available_shards() const;
+
+  ClusterRecord cluster;
+  std::map<std::string, Collection, std::less<>> collections;
+  // Has the collections instead while cluster.staging_id is set and `shards` is empty, so that
+  // nothing uses a part of a recovered catalog.
+  std::map<std::string, Collection, std::less<>> staged_collections;
+  std::map<ShardId, messages::ShardRecord> shards;
+  std::map<std::string, messages::DatabaseRecord, std::less<>> databases;
+  std::map<MigrationId, MigrationRecord> migrations;
+  // By get_history_slot.
+  std::map<std::uint64_t, messages::MigrationOutcome> migration_outcomes;
+  std::map<std::string, messages::UserRecord, std::less<>> users;
+  // Not replicated: the shards whose primary did not answer this member's last request for it.
+  std::set<ShardId> unreachable_shards;
+};
+
+}  // namespace waybill::config

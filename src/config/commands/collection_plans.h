@@ -1,0 +1,53 @@
+#pragma once
+
+// Planners (see plan.h) for creating, sharding and dropping collections. They start an operation;
+// the CollectionCoordinator does the part that involves shards.
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "base/hybrid_clock.h"
+#include "config/commands/plan.h"
+#include "messages/shard_administration.pb.h"
+
+namespace waybill::config {
+
+Status validate_collection_name(std::string_view name);
+
+std::uint64_t allocate_incarnation(const Catalog& catalog, HybridTime now, CatalogChange& change);
+
+// Adds the first step of the collection's drop to `change`.
+void start_drop(const Catalog& catalog, const Collection& collection, CatalogChange& change);
+
+// Goal: the collection exists, sharded or not.
+Plan plan_creation(const Catalog& catalog, const std::string& name, HybridTime now);
+
+// Goal: the collection is sharded by the requested key. `operation_id` starts as zero and
+// identifies the re-keying that this request waits for.
+Plan plan_sharding(const Catalog& catalog, const messages::ShardCollectionRequest& request,
+                   HybridTime now, std::uint64_t& operation_id);
+
+// Records `origin`, unless it is empty, in the collection that `plan` creates.
+Plan add_origin(Plan plan, const messages::BackupOrigin& origin);
+
+// Goal: the incarnation is gone.
+Plan plan_drop(const Catalog& catalog, const messages::DropCollectionRequest& request);
+
+// Goal: the database's incarnations up to `last_incarnation` are gone, and so is its record if it
+// has no collection. One change starts all the drops.
+Plan plan_database_drop(const Catalog& catalog, const std::string& database,
+                        IncarnationId last_incarnation);
+
+// True if `database` has a record and no collection in any state.
+bool is_database_empty(const Catalog& catalog, const std::string& database);
+
+// Returns the change that ends a re-keying, which failed if there is an `error`.
+CatalogChange finish_rekeying(const Collection& collection,
+                              const std::optional<messages::WriteError>& error);
+
+// Returns the request that gives `owner` the collection's metadata and its current ranges.
+messages::CreateIncarnationRequest make_creation_request(const Collection& collection,
+                                                         ShardId owner);
+
+}  // namespace waybill::config

@@ -1,0 +1,256 @@
+#include "config/commands/read_service.h"
+
+#include "config/catalog/catalog_changes.h"
+#include "config/commands/cluster_plans.h"
+#include "config/commands/index_plans.h"
+#include "config/commands/rename_plans.h"
+#include "config/reconciliation/catalog_verifier.h"
+#include "messages/change_reader.h"
+#include "messages/config_methods.h"
+
+namespace waybill::config {
+namespace {
+
+namespace methods = messages::config_methods;
+using routing::RoutingPosition;
+
+constexpr std::size_t large_reply_bytes = 64 * kibibyte;
+
+Counter& get_request_counter(Runtime& runtime, std::string_view labels) {
+  return runtime.get_metrics().get_counter("waybill_routing_requests_total", "Map requests served",
+                                           labels);
+}
+
+void add_summary(messages::CollectionSummary summary,
+                 const messages::ListCollectionsRequest& request,
+                 messages::ListCollectionsReply& reply) {
+  // One collection's definitions can take megabytes, so those of many would not fit in a reply.
+  if (request.name().empty()) {
+    summary.clear_building_indexes();
+    for (routing::IndexDefinition& index : *summary.mutable_metadata()->mutable_indexes()) {
+      index.clear_name();
+      index.clear_specification();
+    }
+  }
+  *reply.add_collections() = std::move(summary);
+}
+
+// Fails if a stream has reached a time before the config service's first entry. Its token is then
+// from another cluster, such as the one whose backup was restored here.
+Task<Status> check_resume_position(replication::Replica& replica,
+                                   const messages::ChangesRequest& request) {
+  if (!request.is_resumed() || request.next_index() != 0 || !replica.is_serving() ||
+      replica.get_first_index() != 1 || replica.get_applied_index() == 0) {
+    co_return Status();
+  }
+  const auto first = co_await replica.read_applied_entries(1, 1);
+  // Without that entry, messages::read_changes finds no predecessor of an earlier position.
+  if (!first.ok() || first->front()->position.time <= HybridTime{request.after_time()})
+    co_return Status();
+  co_return make_error(ErrorCode::change_stream_history_lost,
+                       "the position to resume from precedes the start of this cluster's config "
+                       "service");
+}
+
+}  // namespace
+
+ReadService::ReadService(const Context& context, rpc::Server& server)
+    : context_(context),
+      delta_request_count_(get_request_counter(context.runtime, R"(kind="delta")")),
+      full_request_count_(get_request_counter(context.runtime, R"(kind="full")")),
+      reply_bytes_(context.runtime.get_metrics().get_counter("waybill_routing_reply_bytes_total",
+                                                             "Bytes of the replies with maps")),
+      large_reply_mutex_(context.runtime) {
+  server.register_handler(methods::get_routing,
+                          [this](auto&& request) { return get_routing(request); });
+  server.register_handler(methods::list_collections,
+                          [this](auto&& request) { return list_collections(request); });
+  server.register_handler(methods::list_shards,
+                          [this](auto&& request) { return list_shards(request); });
+  server.register_handler(messages::read_changes_method,
+                          [this](auto&& request) { return read_changes(request); });
+  server.register_handler(methods::reach_shard,
+                          [this](auto&& request) { return context_.shards.reach_shard(request); });
+  server.register_handler(methods::list_migrations,
+                          [this](auto&& /*request*/) { return list_migrations(); });
+  server.register_handler(methods::list_users,
+                          [this](auto&& request) { return list_users(request); });
+}
+
+Task<Result<routing::RoutingReply>> ReadService::get_routing(
+    const routing::RoutingRequest& request) {
+  CO_RETURN_IF_ERROR(co_await prepare_read(request.is_linearizable()));
+  // A follower may not have applied the first shard's record. It answers that nothing exists.
+  if (request.is_linearizable()) CO_RETURN_IF_ERROR(require_shards(context_.catalog));
+  co_await wait_for_minimum_position(request);
+  const RoutingPosition known{IncarnationId{request.known_incarnation()},
+                              RoutingVersion{request.known_version()}};
+  std::optional<Mutex::Lock> large_reply_lock;
+  routing::RoutingReply reply;
+  bool is_full_map = false;
+  while (true) {
+    if (request.is_linearizable() && find_table(request.name()) == nullptr) {
+      large_reply_lock.reset();
+      CO_RETURN_IF_ERROR(co_await wait_until_readable(request.name()));
+    }
+    const routing::RoutingTable* table = find_table(request.name());
+    if (table == nullptr) break;
+    reply.set_exists(true);
+    // A rename can give the name an earlier incarnation. Only the primary can tell that from lag.
+    const bool is_replaced =
+        request.is_linearizable() && table->get_incarnation() != known.incarnation;
+    if (table->get_position() <= known && !is_replaced) break;
+    is_full_map =
+        is_replaced || known < RoutingPosition{table->get_incarnation(),
+                                               RoutingVersion{table->get_metadata().key_version()}};
+    const std::string& delta =
+        context_.catalog.collections.at(request.name())
+            .ranges.encode_delta_since(is_full_map ? RoutingVersion{} : known.version);
+    if (delta.size() < large_reply_bytes || large_reply_lock) {
+      reply.set_delta(delta);
+      break;
+    }
+    large_reply_lock.emplace(co_await large_reply_mutex_.lock());
+    co_await yield(context_.runtime);
+    reply.Clear();
+  }
+  reply.set_catalog_time(to_underlying(context_.log.get_store().get_applied_position().time));
+  (is_full_map ? full_request_count_ : delta_request_count_).increment();
+  reply_bytes_.increment(reply.ByteSizeLong());
+  co_return std::move(reply);
+}
+
+Task<Result<messages::ListCollectionsReply>> ReadService::list_collections(
+    const messages::ListCollectionsRequest& request) {
+  CO_RETURN_IF_ERROR(co_await prepare_read(true));
+  const Catalog& catalog = context_.catalog;
+  CO_RETURN_IF_ERROR(require_shards(catalog));
+  if (!request.name().empty()) {
+    CO_RETURN_IF_ERROR(
+        co_await wait_until_readable(request.name(), request.waits_for_index_change()));
+  }
+  const auto is_selected = [&](std::string_view database) {
+    return request.database().empty() || request.database() == database;
+  };
+  const auto is_listed = [&](std::string_view name) {
+    return is_selected(messages::get_database_part(name)) &&
+           (request.name().empty() || request.name() == name);
+  };
+  messages::ListCollectionsReply reply;
+  reply.set_last_incarnation(catalog.cluster.last_incarnation());
+  for (const auto& [name, collection] : catalog.collections) {
+    if (is_listed(name) && collection.is_visible()) {
+      add_summary(summarize_collection(collection), request, reply);
+    }
+    const messages::CollectionSummary* replaced = find_replaced_collection(collection.record);
+    if (replaced != nullptr && is_listed(replaced->metadata().name()) &&
+        find_table(replaced->metadata().name()) == nullptr) {
+      add_summary(*replaced, request, reply);
+    }
+  }
+  auto& summaries = *reply.mutable_collections();
+  std::sort(summaries.pointer_begin(), summaries.pointer_end(), [](auto* left, auto* right) {
+    return left->metadata().name() < right->metadata().name();
+  });
+  for (const auto& [name, database] : catalog.databases) {
+    if (is_selected(name)) *reply.add_databases() = database;
+  }
+  co_return std::move(reply);
+}
+
+Task<Result<messages::ListShardsReply>> ReadService::list_shards(
+    const messages::ListShardsRequest& request) {
+  CO_RETURN_IF_ERROR(
+      co_await prepare_read(request.is_linearizable(), request.skips_verification()));
+  messages::ListShardsReply reply;
+  Status status = context_.verifier.check_catalog();
+  if (status.ok()) status = context_.verifier.check_verification_progress();
+  if (!status.ok()) reply.set_refusal(status.error().message);
+  reply.set_confirms_shards(true);
+  reply.set_version(context_.catalog.cluster.shards_version());
+  reply.set_last_shard_id(context_.catalog.cluster.last_shard_id());
+  reply.set_config_set_id(context_.log.get_replica().get_replica_set().id());
+  for (const auto& [id, shard] : context_.catalog.shards) *reply.add_shards() = shard;
+  co_return std::move(reply);
+}
+
+Task<Result<messages::ListUsersReply>> ReadService::list_users(
+    const messages::ListUsersRequest& request) {
+  if (request.is_linearizable())
+    CO_RETURN_IF_ERROR(co_await wait_until_verified(/*is_for_users=*/true));
+  CO_RETURN_IF_ERROR(co_await prepare_read(request.is_linearizable(), /*skips_verification=*/true));
+  messages::ListUsersReply reply;
+  reply.set_version(context_.catalog.cluster.users_version());
+  reply.set_is_unverified(context_.catalog.shards.empty() || !context_.verifier.is_verified());
+  if (reply.version() > request.known_version()) {
+    for (const auto& [name, user] : context_.catalog.users) *reply.add_users() = user;
+  }
+  co_return std::move(reply);
+}
+
+Task<Result<messages::ListMigrationsReply>> ReadService::list_migrations() {
+  CO_RETURN_IF_ERROR(co_await prepare_read(true));
+  messages::ListMigrationsReply reply;
+  for (const auto& [slot, outcome] : context_.catalog.migration_outcomes) {
+    *reply.add_outcomes() = outcome;
+  }
+  std::ranges::sort(*reply.mutable_outcomes(), {}, &messages::MigrationOutcome::id);
+  co_return std::move(reply);
+}
+
+Task<Result<messages::ChangesReply>> ReadService::read_changes(
+    const messages::ChangesRequest& request) {
+  replication::Replica& replica = context_.log.get_replica();
+  if (replica.is_primary()) CO_RETURN_IF_ERROR(co_await wait_until_verified());
+  CO_RETURN_IF_ERROR(co_await check_resume_position(replica, request));
+  co_return co_await messages::read_changes({context_.runtime, replica, request}, decode_changes);
+}
+
+Task<Status> ReadService::wait_until_verified(bool is_for_users) {
+  // Such a catalog refuses reads of collections anyway, and the root user must be able to log in.
+  if (context_.catalog.shards.empty()) co_return Status();
+  co_return co_await context_.verifier.wait_until_verified(
+      context_.runtime.get_deadline_after(context_.options.request_wait), is_for_users);
+}
+
+// Any member's answer may be stale, so only a linearizable read needs a verified catalog.
+Task<Status> ReadService::prepare_read(bool is_linearizable, bool skips_verification) {
+  if (is_linearizable && !skips_verification) CO_RETURN_IF_ERROR(co_await wait_until_verified());
+  const MonotonicTime deadline = context_.runtime.get_deadline_after(context_.options.request_wait);
+  if (is_linearizable) co_return co_await context_.log.prepare_linearizable_read(deadline);
+  if (!context_.log.get_replica().is_serving() || context_.catalog.cluster.format_version() == 0) {
+    co_return make_error(ErrorCode::recovering, "this config member has not loaded the catalog");
+  }
+  co_return Status();
+}
+
+Task<Status> ReadService::wait_until_readable(std::string_view name, bool waits_for_index_change) {
+  const MonotonicTime deadline = context_.runtime.get_deadline_after(context_.options.request_wait);
+  while (true) {
+    Status status;
+    if (find_table(name) == nullptr) {
+      status = require_no_rename_to(context_.catalog, name);
+    } else if (waits_for_index_change) {
+      status = require_no_index_change(*context_.catalog.find_collection(name));
+    }
+    if (status.ok() || !co_await context_.log.wait_for_change(deadline)) co_return status;
+  }
+}
+
+Task<> ReadService::wait_for_minimum_position(const routing::RoutingRequest& request) {
+  const RoutingPosition minimum{IncarnationId{request.minimum_incarnation()},
+                                RoutingVersion{request.minimum_version()}};
+  const MonotonicTime deadline = context_.runtime.get_deadline_after(context_.options.routing_wait);
+  for (bool has_time_left = true; has_time_left;) {
+    const routing::RoutingTable* table = find_table(request.name());
+    if (table == nullptr || table->get_position() >= minimum) break;
+    has_time_left = co_await context_.log.wait_for_change(deadline);
+  }
+}
+
+const routing::RoutingTable* ReadService::find_table(std::string_view name) const {
+  const Collection* collection = context_.catalog.find_collection(name);
+  return collection != nullptr && collection->is_visible() ? &collection->get_table() : nullptr;
+}
+
+}  // namespace waybill::config

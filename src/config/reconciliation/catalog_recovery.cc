@@ -1,0 +1,309 @@
+#include "config/reconciliation/catalog_recovery.h"
+
+#include <memory>
+#include <set>
+
+#include "config/reconciliation/catalog_verifier.h"
+#include "config/reconciliation/recovery_plan.h"
+#include "config/topology/shard_registration.h"
+#include "messages/shard_methods.h"
+#include "messages/shard_record.h"
+#include "runtime/executor.h"
+
+namespace waybill::config {
+namespace {
+
+namespace shard_methods = messages::shard_methods;
+using messages::ShardCatalog;
+using ShardCatalogs = std::shared_ptr<const std::vector<ShardCatalog>>;
+
+Status require_no_shards(const Catalog& catalog) {
+  if (catalog.shards.empty()) return {};
+  return make_error(ErrorCode::already_initialized,
+                    "the config service lists {} shards; only an empty one can be recovered, see "
+                    "'A lost config service' in operations.md",
+                    catalog.shards.size());
+}
+
+Task<Result<ShardCatalog>> read_shard_catalog(const Context& context,
+                                              replication::ReplicaSet replica_set,
+                                              std::uint64_t new_config_set_id) {
+  replication::ReplicaSetClient set = context.shards.connect_to_set(std::move(replica_set));
+  messages::ReadCatalogRequest request;
+  request.set_new_config_set_id(new_config_set_id);
+  request.set_max_bytes(context.options.recovery_chunk_bytes);
+  ShardCatalog catalog;
+  do {
+    CO_ASSIGN_OR_RETURN(ShardCatalog page,
+                        co_await call_set(context, set, shard_methods::read_catalog, request,
+                                          context.options.shard_scan_timeout));
+    // A migration is consistent only with the intervals that were read together with it.
+    const std::uint64_t moved = page.migration().incarnation();
+    if (moved < request.min_incarnation() ||
+        (page.next_incarnation() != 0 && moved >= page.next_incarnation())) {
+      page.clear_migration();
+    }
+    if (catalog.has_migration()) *page.mutable_migration() = catalog.migration();
+    page.set_last_operation_id(std::max(page.last_operation_id(), catalog.last_operation_id()));
+    for (auto& collection : *page.mutable_collections())
+      *catalog.add_collections() = std::move(collection);
+    page.mutable_collections()->Swap(catalog.mutable_collections());
+    catalog = std::move(page);
+    request.set_min_incarnation(catalog.next_incarnation());
+  } while (catalog.next_incarnation() != 0);
+  co_return catalog;
+}
+
+// Reads the catalogs, and changes nothing on the shards. Leaves out removed shards, with a notice.
+Task<Result<ShardCatalogs>> discover_shards(const Context& context,
+                                            const messages::RecoverCatalogRequest& request,
+                                            std::vector<std::string>& notices) {
+  std::vector<ShardCatalog> shards;
+  std::set<std::string> names(request.discarded_names().begin(), request.discarded_names().end());
+  for (const messages::AddShardRequest& shard : request.shards()) {
+    if (!names.insert(shard.name()).second) continue;
+    CO_ASSIGN_OR_RETURN(replication::ReplicaSet discovered,
+                        co_await context.shards.discover_replica_set(shard));
+    discovered.clear_id();
+    CO_ASSIGN_OR_RETURN(shards.emplace_back(),
+                        co_await read_shard_catalog(context, std::move(discovered), 0));
+    if (shards.back().config_set_id() == messages::retired_config_set_id) {
+      co_return make_error(ErrorCode::illegal_operation,
+                           "reset-shard has replaced {} with id={:016x}; name its successor",
+                           shard.name(), shards.back().shard().set_id());
+    }
+  }
+  std::set<std::string> removed_names;
+  for (const ShardCatalog& shard : shards) {
+    if (!is_removed_shard(shards, shard)) continue;
+    removed_names.insert(shard.shard().name());
+    notices.push_back(
+        fmt::format("{} is left out: it owns no range, and was not registered when the config "
+                    "service was lost.",
+                    shard.shard().name()));
+  }
+  std::erase_if(shards,
+                [&](const auto& shard) { return removed_names.contains(shard.shard().name()); });
+  if (shards.empty()) co_return make_error(ErrorCode::invalid_options, "no shard is named");
+  co_return std::make_shared<const std::vector<ShardCatalog>>(std::move(shards));
+}
+
+Task<Result<ShardCatalogs>> read_catalogs_again(const Context& context,
+                                                std::span<const ShardCatalog> former_shards) {
+  const std::uint64_t config_set_id = context.log.get_replica().get_replica_set().id();
+  std::vector<ShardCatalog> shards;
+  for (const ShardCatalog& former : former_shards) {
+    CO_ASSIGN_OR_RETURN(shards.emplace_back(),
+                        co_await read_shard_catalog(
+                            context, messages::make_replica_set(former.shard()), config_set_id));
+  }
+  co_return std::make_shared<const std::vector<ShardCatalog>>(std::move(shards));
+}
+
+// Fails if a shard that still has its data is discarded, or is unknown to all of `shards`.
+Task<Status> check_other_shards(const Context& context, std::span<const ShardCatalog> shards,
+                                std::span<const std::string> discarded_names) {
+  const std::vector<messages::ShardRecord> missing = find_missing_shards(shards);
+  for (const messages::ShardRecord& shard : missing) {
+    // The plan refuses it.
+    if (std::ranges::count(discarded_names, shard.name()) == 0) continue;
+    for (const messages::ShardMember& member : shard.members()) {
+      const rpc::Peer peer{member.name(), member.address()};
+      const auto status = co_await context.shards.get_member_status(peer);
+      if (!status.ok() || status->replica_set().id() != shard.set_id()) continue;
+      co_return make_error(
+          ErrorCode::illegal_operation,
+          "{} is not lost: {} runs with its data. Name it with --shard, or stop it", shard.name(),
+          member.name());
+    }
+  }
+  CO_RETURN_IF_ERROR(co_await context.verifier.wait_for_claim_reports());
+  for (const messages::ReportClaimRequest& claim : context.verifier.list_foreign_claims()) {
+    const auto has_name = [&](const messages::ShardRecord& shard) {
+      return shard.name() == claim.shard_name();
+    };
+    const bool is_refused_by_plan = std::ranges::any_of(missing, has_name) &&
+                                    std::ranges::count(discarded_names, claim.shard_name()) == 0;
+    if (is_refused_by_plan || std::ranges::any_of(shards, has_name, &ShardCatalog::shard)) continue;
+    co_return make_error(ErrorCode::illegal_operation,
+                         "{} owns ranges of {}, which is not among these shards. Name every shard",
+                         claim.member_name(), claim.shard_name());
+  }
+  co_return Status();
+}
+
+void add_users(const Catalog& catalog, const messages::RecoverCatalogRequest& request,
+               CatalogChange& change) {
+  for (const messages::UserRecord& user : request.users()) {
+    if (catalog.users.contains(user.name())) continue;
+    ClusterRecord& cluster = edit_cluster(catalog, change);
+    cluster.set_users_version(cluster.users_version() + 1);
+    (*change.add_users() = user).set_version(cluster.users_version());
+  }
+}
+
+Task<Status> apply_shard_recovery(const Context& context, const messages::ShardRecord& shard,
+                                  const ShardRecovery& recovery) {
+  replication::ReplicaSetClient set =
+      context.shards.connect_to_set(messages::make_replica_set(shard));
+  if (recovery.decision) {
+    messages::FinishMigrationRequest request;
+    *request.mutable_decision() = *recovery.decision;
+    CO_RETURN_IF_ERROR(co_await call_set(context, set, shard_methods::finish_migration, request));
+  }
+  for (const IncarnationId incarnation : recovery.drops) {
+    messages::DropIncarnationRequest request;
+    request.set_incarnation(to_underlying(incarnation));
+    CO_RETURN_IF_ERROR(co_await call_set(context, set, shard_methods::drop_incarnation, request));
+  }
+  for (const routing::CollectionMetadata& metadata : recovery.renames) {
+    messages::RenameIncarnationRequest request;
+    *request.mutable_metadata() = metadata;
+    CO_RETURN_IF_ERROR(co_await call_set(context, set, shard_methods::rename_incarnation, request));
+  }
+  co_return Status();
+}
+
+// Also confirms that the catalog had no shard after `shards` were read. An attempt that another has
+// overtaken would otherwise decide the migrations of the recovered cluster. The plan's cluster
+// record has only the fields that a recovery sets.
+Task<Result<RecoveryPlan>> plan_on_primary(const Context& context, ShardCatalogs shards,
+                                           std::vector<std::string> discarded_names) {
+  const Catalog& catalog = context.catalog;
+  CO_RETURN_IF_ERROR(co_await context.log.reach_goal(no_deadline, [&]() -> Plan {
+    RETURN_IF_ERROR(require_no_shards(catalog));
+    CatalogChange change;
+    if (catalog.cluster.recovery_version() == 0) {
+      edit_cluster(catalog, change).set_recovery_version(choose_recovery_version(*shards));
+    }
+    return change;
+  }));
+  ClusterRecord cluster;
+  cluster.set_recovery_version(catalog.cluster.recovery_version());
+  cluster.set_shards_version(catalog.cluster.shards_version());
+  cluster.set_last_incarnation(catalog.cluster.last_incarnation());
+  cluster.set_last_operation_id(catalog.cluster.last_operation_id());
+  // Copying a large catalog takes longer than the election timeout.
+  auto plan = [cluster, shards, discarded_names] {
+    return plan_recovery(cluster, *shards, discarded_names);
+  };
+  co_return co_await run_in_background(context.runtime, ThreadPool::compute, std::move(plan));
+}
+
+Status require_staging_id(const Catalog& catalog, std::uint64_t staging_id) {
+  RETURN_IF_ERROR(require_no_shards(catalog));
+  if (catalog.cluster.staging_id() == staging_id) return {};
+  return make_error(ErrorCode::illegal_operation, "another recover-config has replaced this one");
+}
+
+// Unless `recovered` fits in one log entry, logs its collections and removes them from it. Returns
+// the staging_id that the last entry must find and clear, which may be zero.
+Task<Result<std::uint64_t>> stage_collections(const Context& context, CatalogChange& recovered) {
+  const Catalog& catalog = context.catalog;
+  const std::size_t chunk_bytes = context.options.recovery_chunk_bytes;
+  if (catalog.cluster.staging_id() == 0 && recovered.ByteSizeLong() <= chunk_bytes)
+    co_return std::uint64_t{0};
+  const std::uint64_t staging_id = context.runtime.generate_random() | 1;
+  CO_RETURN_IF_ERROR(co_await context.log.commit_plan(no_deadline, [&]() -> Plan {
+    RETURN_IF_ERROR(require_no_shards(catalog));
+    CatalogChange change;
+    edit_cluster(catalog, change).set_staging_id(staging_id);
+    // An interrupted attempt may have numbered the shards differently.
+    for (const auto& [name, collection] : catalog.staged_collections)
+      change.add_removed_collections(name);
+    return change;
+  }));
+  auto& remaining = *recovered.mutable_collections();
+  while (!remaining.empty()) {
+    CO_RETURN_IF_ERROR(co_await context.log.commit_plan(no_deadline, [&]() -> Plan {
+      RETURN_IF_ERROR(require_staging_id(catalog, staging_id));
+      CatalogChange change;
+      for (std::size_t byte_count = 0; !remaining.empty() && byte_count < chunk_bytes;) {
+        byte_count += (*change.add_collections() = std::move(*remaining.rbegin())).ByteSizeLong();
+        remaining.RemoveLast();
+      }
+      return change;
+    }));
+  }
+  co_return staging_id;
+}
+
+// Returns the notices.
+Task<Result<std::vector<std::string>>> rebuild_catalog(
+    const Context& context, const messages::RecoverCatalogRequest& request,
+    std::uint64_t checksum) {
+  const Catalog& catalog = context.catalog;
+  CO_RETURN_IF_ERROR(require_no_shards(catalog));
+  const std::vector<std::string> discarded(request.discarded_names().begin(),
+                                           request.discarded_names().end());
+  std::vector<std::string> notices;
+  CO_ASSIGN_OR_RETURN(ShardCatalogs shards, co_await discover_shards(context, request, notices));
+  // A failure here leaves the shards to their former config service, whose disks may yet return.
+  CO_RETURN_IF_ERROR(co_await check_other_shards(context, *shards, discarded));
+  CO_RETURN_IF_ERROR(co_await plan_on_primary(context, shards, discarded));
+  std::set<std::uint64_t> former_ids;
+  for (const ShardCatalog& shard : *shards) {
+    const messages::ShardList& list = shard.shard_list();
+    // An interrupted attempt has replaced the identifier, but not the list.
+    former_ids.insert({shard.config_set_id(), list.config_set_id()});
+    former_ids.insert(list.former_config_set_ids().begin(), list.former_config_set_ids().end());
+  }
+  former_ids.erase(0);
+  former_ids.erase(context.log.get_replica().get_replica_set().id());
+
+  // No catalog is final until every shard refuses the former config service.
+  for (int pass = 0; pass < 2; ++pass) {
+    CO_ASSIGN_OR_RETURN(shards, co_await read_catalogs_again(context, *shards));
+  }
+  CO_ASSIGN_OR_RETURN(RecoveryPlan plan, co_await plan_on_primary(context, shards, discarded));
+  for (std::size_t index = 0; index < shards->size(); ++index) {
+    CO_RETURN_IF_ERROR(
+        co_await apply_shard_recovery(context, (*shards)[index].shard(), plan.shards[index]));
+  }
+  // The plan's drops and renames have ended further names.
+  CO_ASSIGN_OR_RETURN(shards, co_await read_catalogs_again(context, *shards));
+  const int collection_count = plan.change.collections_size();
+  CO_ASSIGN_OR_RETURN(const std::uint64_t staging_id,
+                      co_await stage_collections(context, plan.change));
+  CO_RETURN_IF_ERROR(co_await context.log.commit_plan(no_deadline, [&]() -> Plan {
+    RETURN_IF_ERROR(require_staging_id(catalog, staging_id));
+    CatalogChange change = std::move(plan.change);
+    // The other fields of the cluster record may have changed.
+    ClusterRecord cluster = catalog.cluster;
+    cluster.MergeFrom(change.cluster());
+    cluster.set_is_balancer_enabled(change.cluster().is_balancer_enabled());
+    cluster.clear_staging_id();
+    cluster.set_recovery_checksum(checksum);
+    cluster.mutable_former_config_set_ids()->Assign(former_ids.begin(), former_ids.end());
+    add_uncollected_marks(*shards, cluster);
+    *change.mutable_cluster() = std::move(cluster);
+    add_users(catalog, request, change);
+    return change;
+  }));
+  WAYBILL_LOG(context.runtime, warning, "catalog_recovered", "shards={} collections={}",
+              shards->size(), collection_count);
+  notices.insert(notices.end(), plan.notices.begin(), plan.notices.end());
+  co_return notices;
+}
+
+}  // namespace
+
+Task<Result<messages::RecoverCatalogReply>> recover_catalog(
+    const Context& context, const messages::RecoverCatalogRequest& request) {
+  CO_RETURN_IF_ERROR(context.log.get_replica().check_primary());
+  const std::uint64_t checksum = compute_checksum(request.SerializeAsString()) | 1;
+  messages::RecoverCatalogReply reply;
+  reply.set_has_stored_users(true);
+  if (context.catalog.cluster.recovery_checksum() == checksum) {
+    CO_RETURN_IF_ERROR(co_await context.verifier.wait_until_verified(
+        context.runtime.get_deadline_after(context.options.request_wait)));
+    reply.add_notices("The same command has already rebuilt this catalog.");
+    co_return reply;
+  }
+  CO_ASSIGN_OR_RETURN(const std::vector<std::string> notices,
+                      co_await rebuild_catalog(context, request, checksum));
+  reply.mutable_notices()->Assign(notices.begin(), notices.end());
+  co_return reply;
+}
+
+}  // namespace waybill::config

@@ -1,0 +1,384 @@
+#include "config/reconciliation/catalog_verifier.h"
+
+#include <algorithm>
+
+#include "config/commands/rename_plans.h"
+#include "messages/config_methods.h"
+#include "messages/shard_methods.h"
+
+namespace waybill::config {
+namespace {
+
+namespace methods = messages::config_methods;
+
+constexpr Duration publication_timeout = 300ms;
+constexpr Duration report_lifetime = 10s;
+// After a power cut, a shard's report times out, and a second later it replaces the connection.
+constexpr Duration first_report_timeout = 2s;
+
+// How many shards log a version before it has an effect on one of them. With two, any one shard may
+// be down during a verification. Fewer than three shards would all be needed for that.
+std::size_t get_version_quorum(const Catalog& catalog) { return catalog.shards.size() < 3 ? 1 : 2; }
+
+bool proves_outdated_catalog(const Error& error) {
+  messages::ClaimRefusal refusal;
+  return error.code == ErrorCode::illegal_operation && refusal.ParseFromString(error.detail) &&
+         refusal.is_catalog_outdated();
+}
+
+// Whether the registered replica set no longer serves the shard.
+bool is_lost_shard(const Status& status) {
+  return !status.ok() && (status.error().code == ErrorCode::wrong_peer ||
+                          status.error().code == ErrorCode::illegal_operation);
+}
+
+// Leaves the identifier and the version unset.
+messages::ShardList make_shard_list(const Catalog& catalog) {
+  messages::ShardList list;
+  *list.mutable_former_config_set_ids() = catalog.cluster.former_config_set_ids();
+  for (const auto& [id, record] : catalog.shards) *list.add_shards() = record;
+  for (const auto& [name, collection] : catalog.collections) {
+    for (const messages::LostRanges& ranges : collection.record.lost_ranges()) {
+      messages::ShardList::PendingRestore& restore = *list.add_pending_restores();
+      restore.set_incarnation(collection.record.metadata().incarnation());
+      restore.set_lost_ranges(ranges.SerializeAsString());
+    }
+    if (const messages::CollectionSummary* replaced = find_replaced_collection(collection.record)) {
+      messages::ShardList::PendingRename& rename = *list.add_pending_renames();
+      rename.set_incarnation(collection.record.metadata().incarnation());
+      rename.set_key_version(collection.record.metadata().key_version());
+      rename.set_target(replaced->metadata().name());
+      rename.set_replaced_incarnation(replaced->metadata().incarnation());
+    }
+  }
+  return list;
+}
+
+}  // namespace
+
+CatalogVerifier::CatalogVerifier(const Context& context, rpc::Server& server)
+    : context_(context),
+      start_time_(context.runtime.get_monotonic_time()),
+      changed_(context.runtime),
+      tasks_(context.runtime) {
+  server.register_handler(methods::report_claim,
+                          [this](auto&& request) { return record_claim(request); });
+}
+
+void CatalogVerifier::start_tasks() {
+  const replication::Term verified_term{context_.catalog.cluster.verified_term()};
+  const replication::Term term = context_.log.get_replica().get_last_position().term;
+  is_verified_ = !replication::follows_recovery(verified_term, term);
+  tasks_.spawn(run_dispatch());
+  if (!is_verified_) tasks_.spawn(run_verification());
+}
+
+void CatalogVerifier::stop_tasks() {
+  tasks_.cancel_all();
+  shards_.clear();
+  is_verified_ = has_timed_out_ = is_refuted_ = false;
+  changed_.notify_all();
+}
+
+Status CatalogVerifier::check_catalog() const {
+  if (const std::string& cause = context_.catalog.cluster.outdated_cause(); !cause.empty()) {
+    return make_error(ErrorCode::illegal_operation, "the config service's catalog is outdated: {}",
+                      cause);
+  }
+  for (const messages::ReportClaimRequest& claim : list_foreign_claims()) {
+    if (is_superseded(claim)) continue;
+    return make_error(ErrorCode::illegal_operation,
+                      "{} owns ranges of the config service with id={:016x}, not of this one with "
+                      "id={:016x}; see 'A lost replica set' in operations.md",
+                      claim.member_name(), claim.config_set_id(), get_config_set_id());
+  }
+  return {};
+}
+
+Task<Status> CatalogVerifier::wait_until_verified(MonotonicTime deadline, bool is_for_users) {
+  while (true) {
+    CO_RETURN_IF_ERROR(context_.log.get_replica().check_primary());
+    CO_RETURN_IF_ERROR(check_catalog());
+    if (is_verified() || (is_for_users && has_timed_out_ && !is_refuted_)) co_return Status();
+    if (!co_await changed_.wait(deadline)) break;
+  }
+  co_return make_verification_timeout();
+}
+
+Status CatalogVerifier::check_verification_progress() const {
+  return has_timed_out_ && !is_verified_ ? Status(make_verification_timeout()) : Status();
+}
+
+Error CatalogVerifier::make_verification_timeout() const {
+  Error timeout = make_error(ErrorCode::timeout,
+                             "the config service may have lost changes, and waits for {} to "
+                             "confirm its catalog",
+                             fmt::join(list_awaited_shards(), ", "));
+  messages::CommandStatus status;
+  status.set_is_stalled(true);
+  timeout.detail = status.SerializeAsString();
+  return timeout;
+}
+
+void CatalogVerifier::exclude_lost_shard(std::string_view name) {
+  const auto record = context_.catalog.resolve_shard(name);
+  const auto state = record.ok() ? shards_.find(ShardId{(*record)->id()}) : shards_.end();
+  if (state == shards_.end()) return;
+  state->second.is_excluded = true;
+  changed_.notify_all();
+}
+
+Task<Status> CatalogVerifier::wait_for_shard(ShardId shard, bool needs_current_version) {
+  const std::uint64_t version = needs_current_version ? get_catalog_version() : 0;
+  const MonotonicTime deadline =
+      context_.runtime.get_deadline_after(context_.options.shard_call_timeout);
+  while (true) {
+    if (!context_.catalog.cluster.outdated_cause().empty()) co_return check_catalog();
+    const auto record = context_.catalog.shards.find(shard);
+    // The call reports a removed shard. One of format 1 has logged no version.
+    if (record == context_.catalog.shards.end() || record->second.set_id() == 0) co_return Status();
+    const auto found = shards_.find(shard);
+    if (found == shards_.end()) {
+      CO_RETURN_IF_ERROR(context_.log.get_replica().check_primary());
+    } else if (ShardState& state = found->second; state.version >= version) {
+      if (!needs_current_version ||
+          count_shards_at(version) >= get_version_quorum(context_.catalog))
+        co_return Status();
+      request_second_copy(version);
+    } else if (is_lost_shard(state.last_status)) {
+      co_return state.last_status;
+    } else if (state.required_version < version) {
+      state.required_version = version;
+      changed_.notify_all();
+    }
+    if (!co_await changed_.wait(deadline)) break;
+  }
+  const auto found = shards_.find(shard);
+  if (found != shards_.end() && found->second.version >= version) {
+    co_return make_error(ErrorCode::timeout, "no second shard has logged catalog_version={}",
+                         version);
+  }
+  if (found != shards_.end()) CO_RETURN_IF_ERROR(found->second.last_status);
+  co_return make_error(ErrorCode::timeout, "shard {} has not confirmed the catalog", shard);
+}
+
+std::size_t CatalogVerifier::count_shards_at(std::uint64_t version) const {
+  return std::ranges::count_if(context_.catalog.shards, [&](const auto& entry) {
+    const auto state = shards_.find(entry.first);
+    // One of format 1 logs no version.
+    return entry.second.set_id() == 0 ||
+           (state != shards_.end() && state->second.version >= version);
+  });
+}
+
+bool CatalogVerifier::awaits_second_shard(ShardId shard) const {
+  const auto state = shards_.find(shard);
+  return state != shards_.end() && state->second.version >= get_catalog_version() &&
+         count_shards_at(get_catalog_version()) < get_version_quorum(context_.catalog);
+}
+
+// The other shards log `version` within catalog_version_interval anyway.
+void CatalogVerifier::request_second_copy(std::uint64_t version) {
+  for (auto& [id, state] : shards_) {
+    if (state.version >= version || !state.last_status.ok() ||
+        !context_.catalog.shards.contains(id)) {
+      continue;
+    }
+    if (state.required_version < version) {
+      state.required_version = version;
+      changed_.notify_all();
+    }
+    return;
+  }
+}
+
+Task<> CatalogVerifier::publish_shard_list() {
+  std::vector<Task<Status>> waits;
+  waits.reserve(context_.catalog.shards.size());
+  for (const auto& [id, shard] : context_.catalog.shards) waits.push_back(wait_for_shard(id, true));
+  // A shard that is down gets the list when it returns.
+  std::ignore =
+      co_await run_with_deadline(context_.runtime, when_all(context_.runtime, std::move(waits)),
+                                 context_.runtime.get_deadline_after(publication_timeout));
+}
+
+Task<Status> CatalogVerifier::wait_for_claim_reports(MonotonicTime deadline) {
+  const MonotonicTime end_time = start_time_ + first_report_timeout;
+  co_await sleep_until(context_.runtime, std::min(deadline, end_time));
+  if (end_time <= deadline) co_return Status();
+  co_return make_error(ErrorCode::timeout, "the config service waits for reports of former shards");
+}
+
+std::vector<messages::ReportClaimRequest> CatalogVerifier::list_foreign_claims() const {
+  std::vector<messages::ReportClaimRequest> claims;
+  const std::uint64_t config_set_id = get_config_set_id();
+  for (const auto& [key, report] : reports_) {
+    if (config_set_id != 0 && report.request.config_set_id() != config_set_id &&
+        context_.runtime.get_monotonic_time() < report.expiry_time) {
+      claims.push_back(report.request);
+    }
+  }
+  return claims;
+}
+
+Task<Result<messages::ConfigAcknowledgement>> CatalogVerifier::record_claim(
+    const messages::ReportClaimRequest& request) {
+  const MonotonicTime now = context_.runtime.get_monotonic_time();
+  std::erase_if(reports_, [now](const auto& entry) { return entry.second.expiry_time <= now; });
+  if (request.config_set_id() != get_config_set_id()) {
+    reports_[request.member_name()] = {request, now + report_lifetime};
+  } else {
+    reports_.erase(request.member_name());
+  }
+  co_await sleep_for(context_.runtime, methods::claim_report_interval);
+  co_return messages::ConfigAcknowledgement();
+}
+
+// True if a recovery has taken over a shard of that name, or was told that it is lost.
+bool CatalogVerifier::is_superseded(const messages::ReportClaimRequest& claim) const {
+  const ClusterRecord& cluster = context_.catalog.cluster;
+  return cluster.recovery_version() != 0 &&
+         (context_.catalog.resolve_shard(claim.shard_name()).ok() ||
+          std::ranges::count(cluster.discarded_shard_names(), claim.shard_name()) > 0);
+}
+
+Task<> CatalogVerifier::run_dispatch() {
+  while (true) {
+    for (const auto& [id, shard] : context_.catalog.shards) {
+      if (shards_.try_emplace(id).second) tasks_.spawn(run_shard_updates(id));
+    }
+    changed_.notify_all();
+    co_await context_.log.wait_for_change();
+  }
+}
+
+Task<> CatalogVerifier::run_verification() {
+  const Catalog& catalog = context_.catalog;
+  const Options& options = context_.options;
+  const auto has_confirmed = [](const auto& entry) { return entry.second.version.has_value(); };
+  std::optional<MonotonicTime> first_confirmation_time;
+  while (true) {
+    const std::size_t awaited_count = list_awaited_shards().size();
+    if (is_refuted_) co_return;
+    if (awaited_count == 0) break;
+    if (!first_confirmation_time && std::ranges::any_of(shards_, has_confirmed))
+      first_confirmation_time = context_.runtime.get_monotonic_time();
+    MonotonicTime deadline = no_deadline;
+    if (first_confirmation_time && !has_timed_out_) {
+      deadline = *first_confirmation_time + (awaited_count == 1 ? options.last_confirmation_timeout
+                                                                : options.confirmation_timeout);
+    }
+    if (context_.runtime.get_monotonic_time() >= deadline) {
+      has_timed_out_ = true;
+      deadline = no_deadline;
+      changed_.notify_all();
+    }
+    // Then one of the shards that have confirmed would have logged any later version.
+    if (has_timed_out_ && count_shards_at(0) + get_version_quorum(catalog) > catalog.shards.size())
+      break;
+    co_await changed_.wait(deadline);
+  }
+  is_verified_ = true;
+  changed_.notify_all();
+  co_await context_.commit_until_done([&]() -> Plan {
+    CatalogChange change;
+    edit_cluster(context_.catalog, change)
+        .set_verified_term(to_underlying(context_.log.get_replica().get_last_position().term));
+    return change;
+  });
+}
+
+Task<> CatalogVerifier::run_shard_updates(ShardId shard) {
+  Runtime& runtime = context_.runtime;
+  const Catalog& catalog = context_.catalog;
+  ShardState& state = shards_.at(shard);
+  // A shard of protocol version 2 ignores the version, and needs it again after its upgrade.
+  MonotonicTime refresh_time;
+  while (catalog.shards.contains(shard) && catalog.cluster.outdated_cause().empty()) {
+    if (runtime.get_monotonic_time() >= refresh_time) {
+      state.list_checksum.reset();
+      refresh_time = runtime.get_deadline_after(context_.options.membership_poll_interval);
+    }
+    if (catalog.shards.at(shard).set_id() == 0 ||
+        (state.list_checksum && state.version == get_catalog_version())) {
+      co_await context_.log.wait_for_change(refresh_time);
+      continue;
+    }
+    const std::uint64_t set_id = catalog.shards.at(shard).set_id();
+    Status status = co_await send_version(shard, state);
+    // A set that has been replaced meanwhile rightly refuses.
+    if (!catalog.shards.contains(shard) || catalog.shards.at(shard).set_id() != set_id) continue;
+    state.last_status = std::move(status);
+    changed_.notify_all();
+    if (!state.last_status.ok() && proves_outdated_catalog(state.last_status.error())) {
+      co_return co_await record_outdated_catalog(state.last_status.error().message);
+    }
+    const MonotonicTime next_time =
+        runtime.get_deadline_after(context_.options.catalog_version_interval);
+    while (!state.last_status.ok() || state.version >= state.required_version) {
+      if (!co_await changed_.wait(next_time)) break;
+    }
+  }
+}
+
+Task<Status> CatalogVerifier::send_version(ShardId shard, ShardState& state) {
+  const Catalog& catalog = context_.catalog;
+  const std::uint64_t version = get_catalog_version();
+  messages::ClaimShardRequest request;
+  *request.mutable_history() = catalog.cluster.history();
+  *request.mutable_former_config_set_ids() = catalog.cluster.former_config_set_ids();
+  // A shard that cannot log the version must not hold up the verification.
+  const bool needs_check = !is_verified_ && !state.version;
+  messages::ClaimShardRequest check = request;
+  check.set_is_check(true);
+  messages::ShardList list = make_shard_list(catalog);
+  const std::uint64_t list_checksum = compute_checksum(list.SerializeAsString());
+  if (state.list_checksum != list_checksum) {
+    list.set_config_set_id(get_config_set_id());
+    list.set_version(version);
+    *request.mutable_shard_list() = std::move(list);
+  }
+  if (needs_check) {
+    CO_RETURN_IF_ERROR(
+        co_await context_.shards.send_request(shard, messages::shard_methods::claim_shard, check));
+    state.version = 0;
+    changed_.notify_all();
+  }
+  CO_RETURN_IF_ERROR(co_await context_.shards.send_request(
+      shard, messages::shard_methods::claim_shard, std::move(request)));
+  state.version = version;
+  state.list_checksum = list_checksum;
+  co_return Status();
+}
+
+Task<> CatalogVerifier::record_outdated_catalog(std::string cause) {
+  is_refuted_ = true;
+  co_await context_.commit_until_done([&]() -> Plan {
+    CatalogChange change;
+    edit_cluster(context_.catalog, change).set_outdated_cause(cause);
+    return change;
+  });
+  WAYBILL_LOG(context_.runtime, error, "catalog_outdated", "{}", cause);
+}
+
+std::vector<std::string> CatalogVerifier::list_awaited_shards() const {
+  std::vector<std::string> names;
+  for (const auto& [id, shard] : context_.catalog.shards) {
+    const auto state = shards_.find(id);
+    const bool has_answered =
+        state != shards_.end() && (state->second.version || state->second.is_excluded ||
+                                   is_lost_shard(state->second.last_status));
+    if (!has_answered && shard.set_id() != 0) names.push_back(shard.name());
+  }
+  return names;
+}
+
+std::uint64_t CatalogVerifier::get_catalog_version() const {
+  return context_.catalog.cluster.history().version();
+}
+
+std::uint64_t CatalogVerifier::get_config_set_id() const {
+  return context_.log.get_replica().get_replica_set().id();
+}
+
+}  // namespace waybill::config

@@ -1,0 +1,313 @@
+#include "config/reconciliation/shard_reset.h"
+
+#include "config/commands/cluster_plans.h"
+#include "config/commands/collection_plans.h"
+#include "config/commands/range_plans.h"
+#include "config/commands/rename_plans.h"
+#include "config/reconciliation/catalog_verifier.h"
+#include "config/reconciliation/shard_repair.h"
+#include "config/topology/shard_registration.h"
+#include "messages/lost_ranges.h"
+#include "messages/shard_methods.h"
+#include "messages/shard_record.h"
+#include "replication/methods.h"
+
+namespace waybill::config {
+namespace {
+
+namespace shard_methods = messages::shard_methods;
+using messages::ShardRecord;
+using replication::ReplicaSet;
+using replication::ReplicaSetClient;
+
+// Most lost sets never answer again, so only the latest are kept.
+constexpr int max_unretired_count = 16;
+constexpr Duration retirement_interval = 500ms;
+
+bool has_lost_ranges(const Catalog& catalog, std::uint64_t successor_set_id) {
+  return std::ranges::any_of(catalog.collections, [&](const auto& entry) {
+    return std::ranges::any_of(entry.second.record.lost_ranges(), [&](const auto& ranges) {
+      return ranges.successor_set_id() == successor_set_id && ranges.restored_time() == 0;
+    });
+  });
+}
+
+Task<Status> require_no_primary(const Context& context, ShardRecord shard) {
+  // Format 1 has no identifier by which to tell the registered set from its successor.
+  if (shard.set_id() == 0) co_return Status();
+  ReplicaSetClient set = context.shards.connect_to_set(messages::make_replica_set(shard));
+  const replication::Empty request;
+  const auto reply = co_await set.call_primary_idempotent(
+      replication::get_log_time_method, request,
+      context.runtime.get_deadline_after(context.options.request_wait));
+  if (!reply.ok()) co_return Status();
+  co_return make_error(ErrorCode::illegal_operation,
+                       "the registered members of {} have a primary, so its data is not lost; "
+                       "stop them first if it is to be discarded",
+                       shard.name());
+}
+
+// Records that `successor` was empty before it received any collection.
+Plan plan_succession(const Catalog& catalog, const std::string& name,
+                     const messages::ShardCatalog& successor) {
+  ASSIGN_OR_RETURN(const ShardRecord* shard, catalog.resolve_shard(name));
+  const std::uint64_t set_id = successor.shard().set_id();
+  CatalogChange change;
+  if (shard->set_id() == set_id || shard->successor_set_id() == set_id) return change;
+  const auto has_set_id = [&](const ShardRecord& former) { return former.set_id() == set_id; };
+  if (!successor.collections().empty() ||
+      std::ranges::any_of(catalog.cluster.unretired_sets(), has_set_id)) {
+    return make_error(ErrorCode::illegal_operation,
+                      "the members of {} with id={:016x} have been a shard before; start them with "
+                      "empty data directories",
+                      name, set_id);
+  }
+  (*change.add_shards() = *shard).set_successor_set_id(set_id);
+  edit_cluster(catalog, change).set_shards_version(catalog.cluster.shards_version() + 1);
+  return change;
+}
+
+// Makes the coordinator discard the lost set's answers to renames. The successor gets the former
+// names, because a rename may still await the drop of its target.
+CatalogChange postpone_renames(const Catalog& catalog, ShardId shard) {
+  CatalogChange change;
+  for (const auto& [name, collection] : catalog.collections) {
+    if (collection.record.state() == CollectionRecord::RENAMING &&
+        collection.get_table().get_range_count(shard) > 0) {
+      change.MergeFrom(postpone_rename(collection, std::nullopt));
+    }
+  }
+  return change;
+}
+
+// Gives `successor` the ownership and the tombstones that the lost shard had. They cannot change
+// meanwhile, because a migration or a rename needs the shard's answer, and the catalog still names
+// the old set.
+Task<Status> recreate_collections(const Context& context, ShardId shard,
+                                  ReplicaSetClient& successor) {
+  std::vector<Task<Result<messages::Acknowledgement>>> calls;
+  for (const auto& [name, collection] : context.catalog.collections) {
+    if (std::ranges::count(collection.record.named_shard_ids(), to_underlying(shard)) == 0)
+      continue;
+    if (collection.record.state() == CollectionRecord::DROPPING) {
+      messages::DropIncarnationRequest drop;
+      drop.set_incarnation(to_underlying(collection.get_incarnation()));
+      calls.push_back(call_set(context, successor, shard_methods::drop_incarnation, drop));
+    } else {
+      calls.push_back(call_set(context, successor, shard_methods::create_incarnation,
+                               make_creation_request(collection, shard)));
+    }
+  }
+  for (auto& call : calls) CO_RETURN_IF_ERROR(co_await call);
+  co_return Status();
+}
+
+Plan plan_shard_reset(const Catalog& catalog, const ReplicaSet& successor, HybridTime now) {
+  ASSIGN_OR_RETURN(CatalogChange change, plan_shard_replacement(catalog, successor));
+  if (change.lost_shards().empty()) return change;
+  const ShardId shard{change.lost_shards(0)};
+  const ShardRecord& lost = catalog.shards.at(shard);
+  for (const auto& [name, collection] : catalog.collections) {
+    if (!collection.is_visible() || collection.get_table().get_range_count(shard) == 0) continue;
+    messages::LostRanges& ranges =
+        *edit_collection(collection, change).mutable_record()->add_lost_ranges();
+    ranges.set_shard_name(lost.name());
+    ranges.set_successor_set_id(successor.id());
+    ranges.set_lost_set_id(lost.set_id());
+    ranges.set_reset_time(to_underlying(now));
+    *ranges.mutable_intervals() = make_creation_request(collection, shard).owned_intervals();
+  }
+  auto& unretired = *change.mutable_cluster()->mutable_unretired_sets();
+  if (lost.set_id() != 0) *unretired.Add() = lost;
+  if (unretired.size() > max_unretired_count) unretired.erase(unretired.begin());
+  return change;
+}
+
+Task<Status> replace_lost_shard(const Context& context, const ReplicaSet& replica_set) {
+  const Catalog& catalog = context.catalog;
+  CO_ASSIGN_OR_RETURN(const ShardRecord* lost, catalog.resolve_shard(replica_set.name()));
+  if (lost->set_id() == replica_set.id()) co_return Status();
+  const ShardId shard{lost->id()};
+  WAYBILL_LOG(context.runtime, warning, "shard_loss_accepted",
+              "shard={} lost_id={:016x} id={:016x} ranges={}", lost->name(), lost->set_id(),
+              replica_set.id(), catalog.count_owned_ranges(shard));
+  CO_RETURN_IF_ERROR(co_await context.log.reach_goal(no_deadline, [&]() -> Plan {
+    CatalogChange change;
+    abort_shard_migration(catalog, shard, "the shard's data is lost", change);
+    // The balancer would fill the emptied shard before its documents are restored.
+    if (catalog.cluster.is_balancer_enabled()) {
+      edit_cluster(catalog, change).set_is_balancer_enabled(false);
+    }
+    return change;
+  }));
+  CO_RETURN_IF_ERROR(co_await context.log.commit_plan(
+      no_deadline, [&]() -> Plan { return postpone_renames(catalog, shard); }));
+  ReplicaSetClient successor = context.shards.connect_to_set(replica_set);
+  CO_RETURN_IF_ERROR(co_await recreate_collections(context, shard, successor));
+  co_return co_await context.log.reach_goal(no_deadline, [&] {
+    return plan_shard_reset(catalog, replica_set, context.runtime.get_hybrid_clock().get_time());
+  });
+}
+
+Task<> retire_set(const Context& context, ShardRecord lost) {
+  ReplicaSetClient set = context.shards.connect_to_set(messages::make_replica_set(lost));
+  messages::ReadCatalogRequest request = make_short_catalog_request();
+  request.set_new_config_set_id(messages::retired_config_set_id);
+  const auto reply = co_await call_set(context, set, shard_methods::read_catalog, request);
+  if (!reply.ok()) co_return;
+  WAYBILL_LOG(context.runtime, warning, "lost_set_retired", "shard={} id={:016x}", lost.name(),
+              lost.set_id());
+  co_await context.commit_until_done([&]() -> Plan {
+    CatalogChange change;
+    auto& unretired = *edit_cluster(context.catalog, change).mutable_unretired_sets();
+    const auto found = std::ranges::find_if(
+        unretired, [&](const ShardRecord& shard) { return shard.set_id() == lost.set_id(); });
+    if (found != unretired.end()) unretired.erase(found);
+    return change;
+  });
+}
+
+// A key that was lost twice is loaded once, because a client may delete its document in between.
+void remove_loaded_intervals(const CollectionRecord& record, messages::LostRanges& ranges) {
+  for (const messages::LostRanges& other : record.lost_ranges()) {
+    if (other.reset_time() != ranges.reset_time() &&
+        other.preceding_reset_time() >= ranges.reset_time() &&
+        other.files_checksum() == ranges.files_checksum()) {
+      *ranges.mutable_intervals() = subtract_intervals(ranges.intervals(), other.intervals());
+    }
+  }
+}
+
+// Applies `edit(const CollectionRecord&, LostRanges&)`, which returns false if another command has
+// preceded this one, to the loss that `load` names. Plans nothing if the collection has been
+// dropped.
+template <typename Edit>
+Plan plan_load_step(const Catalog& catalog, const messages::LoadReference& load, Edit edit) {
+  CatalogChange change;
+  for (const auto& [name, collection] : catalog.collections) {
+    if (!collection.is_visible() ||
+        collection.get_incarnation() != IncarnationId{load.incarnation()})
+      continue;
+    CollectionRecord& record = *edit_collection(collection, change).mutable_record();
+    for (messages::LostRanges& ranges : *record.mutable_lost_ranges()) {
+      if (ranges.successor_set_id() != load.successor_set_id() ||
+          ranges.reset_time() != load.reset_time()) {
+        continue;
+      }
+      if (ranges.restored_time() != 0 || ranges.load_number() > load.load_number() ||
+          !edit(record, ranges)) {
+        return make_error(ErrorCode::conflicting_operation_in_progress,
+                          "another restore --shard has taken over the load of {}", name);
+      }
+    }
+  }
+  return change;
+}
+
+}  // namespace
+
+Task<Result<ShardRecord>> reset_shard(const Context& context, CommandRunner& commands,
+                                      const messages::AddShardRequest& request,
+                                      ReplicaSetClient& set) {
+  const Catalog& catalog = context.catalog;
+  CO_ASSIGN_OR_RETURN(
+      const messages::ShardCatalog successor,
+      co_await call_set(context, set, shard_methods::read_catalog, make_short_catalog_request()));
+  const std::uint64_t set_id = successor.shard().set_id();
+  set.expect_set_id(set_id);
+  CO_ASSIGN_OR_RETURN(const ShardRecord* registered, catalog.resolve_shard(request.name()));
+  if (registered->set_id() != set_id) {
+    CO_RETURN_IF_ERROR(co_await require_no_primary(context, *registered));
+  }
+  const auto planner = [&]() -> Plan {
+    ASSIGN_OR_RETURN(const ShardRecord* shard, catalog.resolve_shard(request.name()));
+    if (shard->set_id() == set_id && !has_lost_ranges(catalog, set_id)) {
+      return make_error(ErrorCode::illegal_operation,
+                        "{} has its registered replica set and no ranges to restore; nothing was "
+                        "changed",
+                        request.name());
+    }
+    ASSIGN_OR_RETURN(CatalogChange change, plan_succession(catalog, request.name(), successor));
+    // Every repetition of the command continues the steps once its start is recorded.
+    edit_cluster(catalog, change);
+    return change;
+  };
+  CO_RETURN_IF_ERROR(
+      co_await commands.run_command({find_identity(request), CommandKind::single_change, planner}));
+  messages::ClaimShardRequest claim;
+  claim.set_config_set_id(context.log.get_replica().get_replica_set().id());
+  CO_ASSIGN_OR_RETURN(const ReplicaSet replica_set,
+                      co_await call_set(context, set, shard_methods::claim_shard, claim));
+  CO_RETURN_IF_ERROR(co_await replace_lost_shard(context, replica_set));
+  CO_ASSIGN_OR_RETURN(registered, catalog.resolve_shard(request.name()));
+  co_return *registered;
+}
+
+Plan plan_restore_completion(const Catalog& catalog,
+                             const messages::FinishRestoreRequest& request) {
+  const std::uint64_t backup_time = request.backup_time();
+  return plan_load_step(
+      catalog, request.load(), [&](const CollectionRecord& record, messages::LostRanges& ranges) {
+        if (request.is_start()) {
+          if (ranges.load_number() == request.load().load_number()) return false;
+          if (messages::find_conflicting_load(record.lost_ranges(), ranges, backup_time,
+                                              request.files_checksum()) != nullptr) {
+            return false;
+          }
+          if (ranges.first_backup_time() == 0) {
+            ranges.set_first_backup_time(backup_time);
+            ranges.set_files_checksum(request.files_checksum());
+            ranges.set_preceding_reset_time(
+                std::ranges::max_element(record.lost_ranges(), {},
+                                         &messages::LostRanges::reset_time)
+                    ->reset_time());
+          }
+          ranges.set_load_number(request.load().load_number());
+          remove_loaded_intervals(record, ranges);
+        } else {
+          ranges.set_restored_time(backup_time);
+          ranges.clear_checkpoints();
+        }
+        return true;
+      });
+}
+
+Plan plan_checkpoint(const Catalog& catalog, const messages::RecordCheckpointRequest& request) {
+  return plan_load_step(catalog, request.load(),
+                        [&](const CollectionRecord& /*record*/, messages::LostRanges& ranges) {
+                          const messages::LoadCheckpoint& checkpoint = request.checkpoint();
+                          const auto stored = std::ranges::find(
+                              *ranges.mutable_checkpoints(), checkpoint.file_checksum(),
+                              &messages::LoadCheckpoint::file_checksum);
+                          if (stored == ranges.mutable_checkpoints()->end()) {
+                            *ranges.add_checkpoints() = checkpoint;
+                          } else if (stored->sequence() < checkpoint.sequence()) {
+                            *stored = checkpoint;
+                          }
+                          return true;
+                        });
+}
+
+Task<Result<messages::ConfigAcknowledgement>> record_checkpoint(
+    const Context& context, const messages::RecordCheckpointRequest& request) {
+  const MonotonicTime deadline = context.runtime.get_deadline_after(context.options.request_wait);
+  CO_RETURN_IF_ERROR(co_await context.verifier.wait_until_verified(deadline));
+  CO_RETURN_IF_ERROR(co_await context.log.commit_plan(
+      deadline, [&] { return plan_checkpoint(context.catalog, request); }));
+  co_return messages::ConfigAcknowledgement();
+}
+
+Task<> retire_lost_sets(const Context& context) {
+  const Catalog& catalog = context.catalog;
+  while (true) {
+    while (catalog.cluster.unretired_sets().empty()) co_await context.log.wait_for_change();
+    TaskGroup calls(context.runtime);
+    for (const ShardRecord& lost : catalog.cluster.unretired_sets()) {
+      calls.spawn(retire_set(context, lost));
+    }
+    co_await calls.wait_until_empty();
+    co_await sleep_for(context.runtime, retirement_interval);
+  }
+}
+
+}  // namespace waybill::config

@@ -1,0 +1,398 @@
+#include "shard/write/document_writer.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "document/builder.h"
+#include "document/json.h"
+#include "query/work_budget.h"
+#include "runtime/executor.h"
+#include "runtime/task_group.h"
+#include "shard/statistics/statistics.h"
+#include "shard/write/unique_check.h"
+
+namespace waybill::shard {
+namespace {
+
+using messages::StatementResult;
+
+// What decides the effect of a write.
+struct WriteInput {
+  std::shared_ptr<const Schema> schema;
+  // With a statement, new_document is null, and the key is empty if nothing matched.
+  DocumentChange change;
+  std::shared_ptr<CompiledStatement> statement;
+  ChangeRules rules;
+  // For the statement's $currentDate; no other write of this replica set has it.
+  HybridTime timestamp{};
+  std::int64_t date_ms = 0;
+};
+
+// Half of the result budget. Permits in the queue of the size lock delay smaller writes, but a
+// write that returns its permit may find the budget taken again.
+constexpr int max_queued_permit_count = 8;
+
+struct PreparedWrite {
+  DocumentChange get_change(const WriteInput& input) const {
+    if (!effect.upserted_key.empty()) return {effect.upserted_key, nullptr, effect.new_document};
+    return {input.change.key,      input.change.old_document,        effect.new_document,
+            effect.is_replacement, input.change.is_recently_written, &effect.application.offsets};
+  }
+
+  CompiledStatement::Effect effect;
+  ChangePlan plan;
+  // Why an upsert has no plan. As in MongoDB, a duplicate `_id` is reported first.
+  Status plan_status;
+  // Of plan.mutations, if they exceed a log entry.
+  std::vector<storage::Value> fragments;
+};
+
+Size get_size(const storage::Value& document) {
+  return document ? Size{static_cast<std::int64_t>(document->size()), 1} : Size();
+}
+
+std::size_t get_input_bytes(const WriteInput& input) {
+  const storage::Value& document =
+      input.change.old_document ? input.change.old_document : input.change.new_document;
+  return (document ? document->size() : 0) +
+         (input.statement ? input.statement->get_byte_count() : 0);
+}
+
+bool have_same_bytes(const storage::Value& left, const storage::Value& right) {
+  return left == right || (left && right && *left == *right);
+}
+
+// Returns nullopt only if limits.is_on_loop.
+Result<std::optional<PreparedWrite>> prepare_write(const WriteInput& input,
+                                                   const PlanLimits& limits) {
+  PreparedWrite write;
+  if (input.statement) {
+    ASSIGN_OR_RETURN(write.effect,
+                     input.statement->evaluate(*input.schema, input.change.old_document,
+                                               input.timestamp, input.date_ms));
+  } else {
+    write.effect.new_document = input.change.new_document;
+  }
+  const DocumentChange change = write.get_change(input);
+  if (input.statement && change.new_document == change.old_document) return write;
+  Result<std::optional<ChangePlan>> plan = plan_change(*input.schema, change, input.rules, limits);
+  if (!plan.ok()) {
+    if (write.effect.upserted_key.empty()) return std::move(plan).error();
+    write.plan_status = std::move(plan).error();
+    return write;
+  }
+  if (!*plan) return std::nullopt;
+  write.plan = **std::move(plan);
+  return write;
+}
+
+Result<std::optional<PreparedWrite>> prepare_on_loop(const WriteInput& input,
+                                                     const Options& options) {
+  const PlanLimits limits(options);
+  if (input.statement && (input.statement->get_byte_count() >= limits.large_document_bytes ||
+                          input.statement->evaluates_slow_filter() ||
+                          !limits.is_updated_on_loop(input.change.old_document))) {
+    return std::nullopt;
+  }
+  const query::WorkBudget budget(Scheduler::get_quantum());
+  Result<std::optional<PreparedWrite>> write = prepare_write(input, limits);
+  if (!query::WorkBudget::is_exhausted()) return write;
+  if (input.statement) input.statement->discard_compilation();
+  return std::nullopt;
+}
+
+Result<PreparedWrite> prepare_in_background(const WriteInput& input, PlanLimits limits) {
+  limits.is_on_loop = false;
+  ASSIGN_OR_RETURN(std::optional<PreparedWrite> write, prepare_write(input, limits));
+  std::size_t payload_bytes = 0;
+  for (const Mutation& mutation : write->plan.mutations)
+    payload_bytes += get_encoded_size(mutation);
+  if (payload_bytes > limits.slice_bytes) {
+    write->fragments = encode_fragments(write->plan.mutations, limits.slice_bytes);
+  }
+  return *std::move(write);
+}
+
+Error describe_duplicate_id(const Schema& schema, document::DocumentView document) {
+  const query::IndexSpecification index = query::make_id_index();
+  return make_duplicate_key_error(schema.name, index, std::array{document.get("_id")});
+}
+
+Status check_absent(WriteBatch& write_batch, const Schema& schema, std::string_view key,
+                    const storage::Value& document) {
+  ASSIGN_OR_RETURN(const storage::Value existing, write_batch.read(schema.make_document_key(key)));
+  if (existing) return describe_duplicate_id(schema, document::DocumentView(*document));
+  return {};
+}
+
+// Runs the checks of `write` that read the latest state.
+Status accept_write(WriteBatch& write_batch, const Collection& collection, const WriteInput& input,
+                    const PreparedWrite& write) {
+  const Schema& schema = *input.schema;
+  const DocumentChange change = write.get_change(input);
+  CHECK(input.rules.put_kind != MutationKind::put || write.plan.mutations.empty() ||
+            collection.owned.contains(change.key),
+        "a client's write to {} reached the unowned key 0x{} at shard_version={}", schema.name,
+        to_hex(change.key), collection.record.shard_version());
+  if (!write.effect.upserted_key.empty()) {
+    RETURN_IF_ERROR(check_absent(write_batch, schema, change.key, change.new_document));
+    RETURN_IF_ERROR(Status(write.plan_status));
+  }
+  const bool is_growing =
+      change.new_document &&
+      (!change.old_document || change.new_document->size() > change.old_document->size());
+  if (is_growing && input.rules.put_kind == MutationKind::put) {
+    RETURN_IF_ERROR(write_batch.get_context().store.check_free_space());
+  }
+  return check_unique_keys(write_batch, schema, collection.owned, change, write.plan);
+}
+
+void count_write(Statistics& statistics, const WriteInput& input, const PreparedWrite& write) {
+  if (input.rules.put_kind != MutationKind::put || write.plan.mutations.empty()) return;
+  const DocumentChange change = write.get_change(input);
+  statistics.record_size_change(input.schema->incarnation, change.key,
+                                get_size(change.new_document) - get_size(change.old_document));
+}
+
+// Holds the lock of one document, and then the background work for one input.
+class DeferredWrite final : public WriteBatch::Preparation {
+ public:
+  DeferredWrite(LogContext& context, DocumentWriter::State& state, const Schema& schema,
+                std::string_view key)
+      : context_(context), state_(state), key_(key) {
+    if (!key.empty()) document_lock_.emplace(state.key_locks, schema.make_document_key(key));
+  }
+
+  const std::string& get_key() const { return key_; }
+
+  bool has_attempt_for(const WriteInput& input) const {
+    if (!attempt_) return false;
+    const WriteInput& prepared = attempt_->input;
+    return prepared.schema == input.schema && prepared.statement == input.statement &&
+           have_same_bytes(prepared.change.old_document, input.change.old_document) &&
+           have_same_bytes(prepared.change.new_document, input.change.new_document);
+  }
+
+  void begin_attempt(const Collection& collection, WriteInput input) {
+    if (attempt_) WAYBILL_PROBE(context_.runtime, "shard_prepared_write_discarded");
+    input.change.key = key_;
+    attempt_.emplace(collection, std::move(input));
+  }
+
+  // Returns nullopt if the write needs another attempt.
+  Result<std::optional<StatementResult>> stage_attempt(WriteBatch& write_batch,
+                                                       const Collection& collection) {
+    RETURN_IF_ERROR(Status(attempt_->status));
+    PreparedWrite& write = attempt_->write;
+    RETURN_IF_ERROR(accept_write(write_batch, collection, attempt_->input, write));
+    ASSIGN_OR_RETURN(const bool is_current, attempt_->unique_check.check_latest_state());
+    if (!is_current) return std::nullopt;
+    count_write(state_.statistics, attempt_->input, write);
+    if (attempt_->fragments) {
+      attempt_->fragments->stage_mutations(write_batch, std::move(write.plan.mutations));
+    } else {
+      for (Mutation& mutation : write.plan.mutations)
+        write_batch.stage_mutation(std::move(mutation));
+    }
+    return std::move(write.effect.result);
+  }
+
+  Task<Status> run() override {
+    Runtime& runtime = context_.runtime;
+    const MonotonicTime deadline = get_request_deadline(runtime);
+    if (!attempt_) {
+      co_return document_lock_ ? co_await document_lock_->wait_until_granted(deadline) : Status();
+    }
+    WAYBILL_PROBE(runtime, "shard_write_prepared_in_background");
+    if (get_work_class(runtime) == WorkClass::point) set_work_class(runtime, WorkClass::bulk);
+    CO_RETURN_IF_ERROR(co_await acquire_size_lock(deadline));
+    const CompiledStatement* statement = attempt_->input.statement.get();
+    while (statement != nullptr && statement->returns_document() && !result_permit_) {
+      result_permit_ = state_.result_budget.try_acquire(work_sizes::batch_bytes);
+      if (result_permit_) break;
+      // A router that reads no replies exhausts the budget, which must not stop other writes.
+      const bool had_size_lock = size_lock_.has_value();
+      size_lock_.reset();
+      result_permit_ = co_await run_with_deadline(
+          runtime, state_.result_budget.acquire(work_sizes::batch_bytes), deadline);
+      if (!result_permit_) {
+        co_return make_error(ErrorCode::overloaded,
+                             "a write waited for earlier large results until its deadline");
+      }
+      if (had_size_lock && state_.queued_permit_count >= max_queued_permit_count)
+        result_permit_.reset();
+      const int permit_count = result_permit_ ? 1 : 0;
+      state_.queued_permit_count += permit_count;
+      const absl::Cleanup leave_queue = [&state = state_, permit_count] {
+        state.queued_permit_count -= permit_count;
+      };
+      CO_RETURN_IF_ERROR(co_await acquire_size_lock(deadline));
+    }
+    Result<PreparedWrite> write = co_await run_in_background(
+        runtime, ThreadPool::compute,
+        [input = attempt_->input, key = key_, limits = PlanLimits(context_.options)]() mutable {
+          input.change.key = key;
+          return prepare_in_background(input, limits);
+        });
+    if (!write.ok()) {
+      attempt_->status = std::move(write).error();
+      co_return Status();
+    }
+    attempt_->write = *std::move(write);
+    if (attempt_->write.effect.result.document().size() <= context_.options.slice_bytes)
+      result_permit_.reset();
+    co_return co_await complete_attempt(*attempt_);
+  }
+
+ private:
+  struct Attempt {
+    Attempt(const Collection& collection, WriteInput write_input)
+        : input(std::move(write_input)), owned(collection.owned) {}
+
+    WriteInput input;
+    IntervalSet owned;
+    // The write's own error, which is its outcome.
+    Status status;
+    PreparedWrite write;
+    BackgroundUniqueCheck unique_check;
+    std::optional<LoggedFragments> fragments;
+  };
+
+  // One large write at a time bounds their memory and their share of the log.
+  Task<Status> acquire_size_lock(MonotonicTime deadline) {
+    if (get_input_bytes(attempt_->input) <= context_.options.slice_bytes) co_return Status();
+    // A client's write keeps its lock behind a fence, which a re-keying lifts only after its own.
+    const bool is_copy = attempt_->input.rules.put_kind == MutationKind::put_uncached;
+    if (!size_lock_)
+      size_lock_.emplace(state_.key_locks, concatenate_key(fragment_tag, is_copy ? "copy" : ""));
+    co_return co_await size_lock_->wait_until_granted(deadline);
+  }
+
+  Task<Status> complete_attempt(Attempt& attempt) {
+    PreparedWrite& write = attempt.write;
+    std::size_t unique_key_count = 0;
+    for (const auto& unique : write.plan.unique_keys) unique_key_count += unique.keys.size();
+    if (unique_key_count > context_.options.slice_documents) {
+      // Every other unique index starts with the shard key, so its conflicts are in the document's
+      // own range, and no move of another range invalidates the search. accept_write checks `_id`.
+      std::vector<ChangePlan::UniqueKeys> searched_keys;
+      for (ChangePlan::UniqueKeys& unique : std::exchange(write.plan.unique_keys, {})) {
+        (unique.index->get_id() == id_index_id ? write.plan.unique_keys : searched_keys)
+            .push_back(std::move(unique));
+      }
+      CO_RETURN_IF_ERROR(co_await attempt.unique_check.search_snapshot(
+          context_, attempt.input.schema, std::move(attempt.owned), write.get_change(attempt.input),
+          std::move(searched_keys)));
+    }
+    if (write.fragments.empty()) co_return Status();
+    co_return co_await attempt.fragments.emplace(context_, state_.fragments)
+        .commit_fragments(std::move(write.fragments));
+  }
+
+  LogContext& context_;
+  DocumentWriter::State& state_;
+  std::string key_;
+  std::optional<KeyLocks::Ticket> document_lock_;
+  std::optional<KeyLocks::Ticket> size_lock_;
+  std::optional<storage::LoadBudget::Permit> result_permit_;
+  std::optional<Attempt> attempt_;
+};
+
+Result<StatementResult> stage_prepared(DocumentWriter::State& state, WriteBatch& write_batch,
+                                       const Collection& collection, const WriteInput& input,
+                                       PreparedWrite write) {
+  RETURN_IF_ERROR(accept_write(write_batch, collection, input, write));
+  count_write(state.statistics, input, write);
+  for (Mutation& mutation : write.plan.mutations) write_batch.stage_mutation(std::move(mutation));
+  return std::move(write.effect.result);
+}
+
+Result<StatementResult> stage_write(DocumentWriter::State& state, WriteBatch& write_batch,
+                                    const Collection& collection, WriteInput input) {
+  LogContext& context = write_batch.get_context();
+  const std::string_view key = input.change.key;
+  if (input.statement && input.statement->may_need_timestamp()) {
+    input.timestamp = context.runtime.generate_hybrid_time();
+    // The request's own time precedes its search and its waits, and so other writes' dates.
+    if (context.runtime.get_agreed_clock().is_confirmed())
+      input.date_ms = to_milliseconds(context.runtime.get_wall_time().time_since_epoch());
+  }
+  // This file creates every Preparation.
+  auto* deferred = static_cast<DeferredWrite*>(write_batch.get_preparation());
+  if (deferred != nullptr && deferred->get_key() != key) deferred = nullptr;
+
+  if (deferred != nullptr && deferred->has_attempt_for(input)) {
+    ASSIGN_OR_RETURN(std::optional<StatementResult> result,
+                     deferred->stage_attempt(write_batch, collection));
+    if (result) {
+      write_batch.set_preparation(nullptr);
+      return *std::move(result);
+    }
+  } else if (deferred != nullptr || state.key_locks.empty() ||
+             !state.key_locks.is_locked(input.schema->make_document_key(key))) {
+    ASSIGN_OR_RETURN(std::optional<PreparedWrite> write, prepare_on_loop(input, context.options));
+    if (write) return stage_prepared(state, write_batch, collection, input, *std::move(write));
+  }
+  if (deferred != nullptr) {
+    deferred->begin_attempt(collection, std::move(input));
+  } else {
+    // The step is repeated under the lock, so the attempt starts from the latest predecessor.
+    write_batch.set_preparation(
+        std::make_unique<DeferredWrite>(context, state, *input.schema, key));
+  }
+  return write_batch.request_preparation();
+}
+
+}  // namespace
+
+Task<Status> compile_statement(LogContext& context, std::shared_ptr<CompiledStatement> statement) {
+  if (statement->get_byte_count() < context.options.large_document_bytes) {
+    const query::WorkBudget budget(Scheduler::get_quantum());
+    Status status = statement->compile();
+    if (!query::WorkBudget::is_exhausted()) co_return status;
+    statement->discard_compilation();
+  }
+  co_return co_await run_in_background(context.runtime, ThreadPool::compute,
+                                       [statement] { return statement->compile(); });
+}
+
+void release_statement(LogContext& context, std::shared_ptr<CompiledStatement>& statement) {
+  if (statement && statement->get_byte_count() > context.options.slice_bytes)
+    destroy_in_background(context.runtime, std::move(statement));
+  statement.reset();
+}
+
+Result<StatementResult> DocumentWriter::stage_statement(
+    WriteBatch& write_batch, const Collection& collection,
+    std::shared_ptr<CompiledStatement> statement, std::string_view key, storage::Value document) {
+  DocumentChange change{key, std::move(document)};
+  // So each memtable's first version of a document is logged whole, which also bounds the patches
+  // that a restore holds.
+  change.is_recently_written =
+      change.old_document && statement->get_statement().kind() == messages::STATEMENT_KIND_UPDATE &&
+      write_batch.get_context().store.is_in_active_memtable(
+          collection.schema->make_document_key(key));
+  return stage_write(state_, write_batch, collection,
+                     {collection.schema, std::move(change), std::move(statement)});
+}
+
+Status DocumentWriter::stage_insert(WriteBatch& write_batch, const Collection& collection,
+                                    std::string_view key, storage::Value document,
+                                    ChangeRules rules) {
+  RETURN_IF_ERROR(check_absent(write_batch, *collection.schema, key, document));
+  return stage_change(write_batch, collection, {key, nullptr, std::move(document)},
+                      std::move(rules));
+}
+
+Status DocumentWriter::stage_document_write(WriteBatch& write_batch, const Collection& collection,
+                                            DocumentChange change) {
+  return stage_change(write_batch, collection, std::move(change), {});
+}
+
+Status DocumentWriter::stage_change(WriteBatch& write_batch, const Collection& collection,
+                                    DocumentChange change, ChangeRules rules) {
+  RETURN_IF_ERROR(stage_write(state_, write_batch, collection,
+                              {collection.schema, std::move(change), nullptr, std::move(rules)}));
+  return {};
+}
+
+}  // namespace waybill::shard

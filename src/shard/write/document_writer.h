@@ -1,0 +1,78 @@
+#pragma once
+
+// Stages changes to documents with their index entries. A function that fails has staged nothing.
+//
+// A small change is evaluated within the step. A large or slow one requests a Preparation, which
+// evaluates it in the background and logs its fragments. The repeated step, which has checked
+// ownership again, stages the result if the schema and the predecessor are still the same.
+
+#include <memory>
+#include <string_view>
+
+#include "base/work_sizes.h"
+#include "shard/ownership/catalog.h"
+#include "shard/state/fragment_log.h"
+#include "shard/state/key_locks.h"
+#include "shard/write/change_plan.h"
+#include "shard/write/compiled_statement.h"
+#include "storage/store/load_budget.h"
+
+namespace waybill::shard {
+
+class Statistics;
+
+// CompiledStatement::compile, in the background if the statement is large or slow.
+Task<Status> compile_statement(LogContext& context, std::shared_ptr<CompiledStatement> statement);
+// Resets `statement`, which may be null, and destroys a large one in the background.
+void release_statement(LogContext& context, std::shared_ptr<CompiledStatement>& statement);
+
+class DocumentWriter {
+ public:
+  // What the writes in progress share.
+  struct State {
+    Statistics& statistics;
+    KeyLocks key_locks;
+    FragmentRegistry fragments;
+    // Bounds the large documents that writes return, while they wait for their log entries and
+    // until they are sent.
+    storage::LoadBudget result_budget;
+    // The permits of result_budget whose holders wait for the size lock.
+    int queued_permit_count = 0;
+  };
+
+  DocumentWriter(Runtime& runtime, Statistics& statistics)
+      : state_{statistics, KeyLocks(runtime), FragmentRegistry(runtime),
+               storage::LoadBudget(runtime, 16 * work_sizes::batch_bytes)} {}
+
+  // Executes an update or delete on the latest `document` under `key`; see
+  // CompiledStatement::evaluate.
+  Result<messages::StatementResult> stage_statement(WriteBatch& write_batch,
+                                                    const Collection& collection,
+                                                    std::shared_ptr<CompiledStatement> statement,
+                                                    std::string_view key, storage::Value document);
+
+  // A client's insert. Fails with duplicate_key if the key exists.
+  Status stage_insert(WriteBatch& write_batch, const Collection& collection, std::string_view key,
+                      storage::Value document, ChangeRules rules);
+
+  // A change with the rules of a client's write. change.old_document is the latest under its key.
+  Status stage_document_write(WriteBatch& write_batch, const Collection& collection,
+                              DocumentChange change);
+
+  // A change by other rules, which the statistics do not count.
+  Status stage_change(WriteBatch& write_batch, const Collection& collection, DocumentChange change,
+                      ChangeRules rules);
+
+  // Returns the same bytes, which count toward State::result_budget until they are destroyed.
+  storage::Value track_result(storage::Value result) {
+    return state_.result_budget.track_value(std::move(result));
+  }
+
+  // See FragmentRegistry::run_cleanup.
+  Task<> run_cleanup(LogContext& context) { return state_.fragments.run_cleanup(context); }
+
+ private:
+  State state_;
+};
+
+}  // namespace waybill::shard

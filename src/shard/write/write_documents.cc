@@ -1,0 +1,357 @@
+#include "messages/write_error.h"
+#include "shard/read/sole_document.h"
+#include "shard/statistics/statistics.h"
+#include "shard/write/document_writer.h"
+#include "shard/write/first_match_search.h"
+#include "shard/write/multi_write.h"
+#include "shard/write/writes.h"
+
+namespace waybill::shard {
+namespace {
+
+using messages::Statement;
+using messages::StatementResult;
+using Input = CompiledStatement::Input;
+
+Status validate_request(const messages::WriteRequest& request) {
+  if (request.statements().empty()) {
+    return make_error(ErrorCode::bad_value, "the write request has no statement");
+  }
+  for (const Statement& statement : request.statements()) {
+    const bool may_search =
+        statement.attempt() == 0 && (statement.kind() == messages::STATEMENT_KIND_UPDATE ||
+                                     statement.kind() == messages::STATEMENT_KIND_DELETE);
+    const bool is_target_valid = statement.key().empty()
+                                     ? may_search
+                                     : !statement.is_multi() && statement.intervals().empty();
+    const bool lacks_document =
+        statement.kind() == messages::STATEMENT_KIND_INSERT && statement.document().empty();
+    const bool lacks_id =
+        statement.is_upsert() && statement.default_id().size() != sizeof(document::ObjectId);
+    if (!is_target_valid || lacks_document || lacks_id ||
+        !messages::StatementKind_IsValid(statement.kind()) ||
+        (statement.is_multi() && request.statements_size() > 1)) {
+      return make_error(ErrorCode::bad_value,
+                        "statement {} has an invalid kind, target, document or default_id",
+                        statement.index());
+    }
+  }
+  return {};
+}
+
+// For a statement by key, which has no plan. Fails unless `hint` is empty or names a usable index.
+Status check_hint(const Collection& collection, std::string_view hint) {
+  if (hint.empty()) return {};
+  const auto& building_ids = collection.record.building_index_ids();
+  RETURN_IF_ERROR(collection.schema->indexes.find_restricting_index(
+      {.hint = get_hint(hint),
+       .unusable_index_ids = {building_ids.data(), building_ids.data() + building_ids.size()}}));
+  return {};
+}
+
+// Executes the statements of one request, in order, in as few log entries as their sizes allow.
+class StatementBatch {
+ public:
+  StatementBatch(WriteContext& context, messages::WriteRequest& request)
+      : context_(context),
+        shared_request_(std::make_shared<messages::WriteRequest>(std::move(request))),
+        request_(*shared_request_),
+        command_(context, request_.header(), request_.identity(), request_.let_variables()),
+        write_batch_(command_.get_write_batch()) {}
+  StatementBatch(const StatementBatch&) = delete;
+  StatementBatch& operator=(const StatementBatch&) = delete;
+  ~StatementBatch() { release_statement(context_, compiled_); }
+
+  Task<Result<rpc::SharedReply<messages::WriteReply>>> execute() {
+    if (request_.statements_size() == 1 && !get_statement().key().empty()) {
+      prevent_demotion(context_.runtime);
+    }
+    Status status = validate_request(request_);
+    if (status.ok() && !get_statement().is_multi()) command_.allow_moves_of_other_keys();
+    // A reply that precedes the deadline shows the router progress, and it sends the rest again.
+    const MonotonicTime start_time = context_.runtime.get_monotonic_time();
+    const MonotonicTime reply_time =
+        start_time + (get_request_deadline(context_.runtime) - start_time) / 2;
+    while (status.ok() && !is_finished()) {
+      if (!reply_.results().empty() && context_.runtime.get_monotonic_time() >= reply_time) break;
+      if (get_statement().is_multi()) {
+        status = co_await execute_multi();
+      } else if (needs_search(reply_.results_size())) {
+        status = co_await execute_search();
+      } else {
+        status = co_await execute_slice(reply_time);
+      }
+    }
+    if (reply_.results().empty()) {
+      status.error().outcome_unknown |= write_batch_.has_appended();
+      co_return std::move(status).error();
+    }
+    rpc::SharedReply<messages::WriteReply> reply = take_reply();
+    status = co_await command_.wait_for_commit();
+    if (!status.ok()) {
+      // Also if this request appended nothing: it may have found the record of an earlier one.
+      status.error().outcome_unknown = true;
+      co_return std::move(status).error();
+    }
+    reply.message.set_operation_time(to_underlying(write_batch_.get_operation_time()));
+    co_return std::move(reply);
+  }
+
+ private:
+  // A large document counts toward the result budget from here until it is sent. Only
+  // findAndModify returns one, and it has one statement.
+  rpc::SharedReply<messages::WriteReply> take_reply() {
+    rpc::SharedReply<messages::WriteReply> reply{std::move(reply_)};
+    const StatementResult& last = *reply.message.results().rbegin();
+    if (last.document().size() <= context_.options.slice_bytes) return reply;
+    reply.add_field(messages::WriteReply::kResultsFieldNumber)
+        .parts.push_back(
+            context_.document_writer.track_result(storage::make_value(last.SerializeAsString())));
+    // RemoveLast would keep the memory.
+    reply.message.mutable_results()->DeleteSubrange(reply.message.results_size() - 1, 1);
+    return reply;
+  }
+
+  const Statement& get_statement() const { return request_.statements(reply_.results_size()); }
+
+  const std::shared_ptr<CompiledStatement>& get_compiled_statement(Input input) {
+    if (!compiled_ || &compiled_->get_statement() != &get_statement() ||
+        compiled_->get_input() != input) {
+      release_statement(context_, compiled_);
+      compiled_ = std::make_shared<CompiledStatement>(
+          std::shared_ptr<const Statement>(shared_request_, &get_statement()),
+          command_.get_query_context(), command_.compute_filter_seed(), input);
+    }
+    return compiled_;
+  }
+
+  // False if the statement at `position` has a key, or its interval may hold only one document.
+  bool needs_search(int position) const {
+    const Statement& statement = request_.statements(position);
+    return statement.key().empty() &&
+           (position == search_position_ || statement.intervals_size() != 1 ||
+            !is_prefix_interval(statement.intervals(0).min(), statement.intervals(0).max()) ||
+            !statement.sort().empty() || !statement.hint().empty());
+  }
+
+  bool is_finished() const {
+    if (reply_.results().empty()) return false;
+    const StatementResult& last = *reply_.results().rbegin();
+    return reply_.results_size() == request_.statements_size() || last.is_attempt_void() ||
+           (request_.is_ordered() && last.has_error());
+  }
+
+  Task<Status> execute_multi() {
+    CO_ASSIGN_OR_RETURN(
+        StatementResult result,
+        co_await execute_multi_write(command_, get_compiled_statement(Input::match), reply_));
+    *reply_.add_results() = std::move(result);
+    co_return Status();
+  }
+
+  // Executes consecutive statements that need no search. Only the first may begin after
+  // `reply_time`: statements that fail after long background work fill no slice.
+  Task<Status> execute_slice(MonotonicTime reply_time) {
+    KeyAccess access{.is_write = true};
+    std::vector<KeyInterval> intervals;
+    const int first = reply_.results_size();
+    int end = first;
+    for (; end < request_.statements_size() && !needs_search(end) &&
+           std::cmp_less(end - first, context_.options.max_loaded_documents);
+         ++end) {
+      const Statement& statement = request_.statements(end);
+      if (statement.key().empty()) {
+        intervals.push_back(decode_interval(statement.intervals(0)));
+      } else {
+        access.keys.push_back(statement.key());
+      }
+    }
+    access.intervals = intervals;
+    auto next_interval = intervals.begin();
+    const auto step = [&](const Collection& collection, WriteSession& session) -> Status {
+      while (true) {
+        if (get_statement().key().empty()) {
+          RETURN_IF_ERROR(execute_lookup(collection, session, *next_interval));
+          ++next_interval;
+        } else {
+          RETURN_IF_ERROR(execute_keyed(collection, session));
+        }
+        write_batch_.finish_change();
+        const int position = reply_.results_size();
+        if (position == end || position == search_position_ || is_finished() ||
+            write_batch_.is_slice_full() ||
+            context_.runtime.get_scheduler().get_recent_time() >= reply_time) {
+          return {};
+        }
+        // The end of the step releases the document.
+        if (std::exchange(has_large_document_, false)) return {};
+      }
+    };
+    co_return co_await command_.run_step(access, step);
+  }
+
+  // Executes a statement by shard key, or else sets search_position_.
+  Status execute_lookup(const Collection& collection, WriteSession& session,
+                        const KeyInterval& interval) {
+    ASSIGN_OR_RETURN(const bool is_repeat, answer_from_record(session));
+    if (is_repeat) return {};
+    const Schema& schema = *collection.schema;
+    const std::optional<std::string> storage_key = find_sole_latest_key(
+        context_, schema, make_interval_range(schema.document_prefix, interval));
+    if (!storage_key) {
+      search_position_ = reply_.results_size();
+      return {};
+    }
+    WAYBILL_PROBE(context_.runtime, "shard_write_by_shard_key");
+    storage::Value document;
+    if (!storage_key->empty()) {
+      ASSIGN_OR_RETURN(document, write_batch_.read(*storage_key));
+    }
+    const std::string_view key =
+        document ? std::string_view(*storage_key).substr(schema.document_prefix.size()) : "";
+    RETURN_IF_ERROR(finish_statement(
+        session,
+        context_.document_writer.stage_statement(
+            write_batch_, collection, get_compiled_statement(Input::candidate), key, document),
+        interval.min, interval.max));
+    if (!document) return {};
+    context_.statistics.record_operation(schema.incarnation, key);
+    reply_.set_examined_keys(reply_.examined_keys() + 1);
+    reply_.set_examined_documents(reply_.examined_documents() + 1);
+    return {};
+  }
+
+  Status execute_keyed(const Collection& collection, WriteSession& session) {
+    const Statement& statement = get_statement();
+    ASSIGN_OR_RETURN(const bool is_repeat, answer_from_record(session));
+    if (is_repeat) return {};
+    if (statement.attempt() != 0 && statement.attempt() < session.get_attempt()) {
+      WAYBILL_PROBE(context_.runtime, "shard_lower_attempt_refused");
+      reply_.add_results()->set_is_attempt_void(true);
+      return {};
+    }
+    RETURN_IF_ERROR(finish_statement(session, apply_keyed(collection), statement.key(), {}));
+    context_.statistics.record_operation(collection.schema->incarnation, statement.key());
+    return {};
+  }
+
+  Result<StatementResult> apply_keyed(const Collection& collection) {
+    Statement& statement = *request_.mutable_statements(reply_.results_size());
+    const std::string& key = statement.key();
+    StatementResult result;
+    if (statement.kind() == messages::STATEMENT_KIND_INSERT) {
+      // The request keeps no copy, so a repeated step uses the document that the first one took.
+      if (!statement.document().empty()) {
+        inserted_document_ = storage::make_value(std::exchange(*statement.mutable_document(), {}));
+      }
+      RETURN_IF_ERROR(context_.document_writer.stage_insert(write_batch_, collection, key,
+                                                            inserted_document_,
+                                                            {.is_restore = request_.is_restore()}));
+      result.set_count(1);
+    } else if (statement.kind() == messages::STATEMENT_KIND_RECORD_VALUE) {
+      result.set_document(statement.document());
+    } else if (statement.kind() == messages::STATEMENT_KIND_NO_MATCH) {
+      if (statement.has_error()) *result.mutable_error() = statement.error();
+    } else {
+      RETURN_IF_ERROR(check_hint(collection, statement.hint()));
+      ASSIGN_OR_RETURN(storage::Value document,
+                       write_batch_.read(collection.schema->make_document_key(key)));
+      has_large_document_ = document && document->size() > context_.options.slice_bytes;
+      Result<StatementResult> outcome = context_.document_writer.stage_statement(
+          write_batch_, collection, get_compiled_statement(Input::candidate), key,
+          std::move(document));
+      // A write that holds a lock must not have to queue for the document behind those that await
+      // it.
+      if (has_large_document_ && write_batch_.has_missing()) {
+        write_batch_.request_key(collection.schema->make_document_key(key));
+      }
+      return outcome;
+    }
+    return result;
+  }
+
+  // Executes a single-document statement that has intervals.
+  Task<Status> execute_search() {
+    const Statement& statement = get_statement();
+    const int result_count = reply_.results_size();
+    const std::vector<KeyInterval> intervals = decode_intervals(statement.intervals());
+    const KeyInterval hull = get_hull(intervals);
+    const KeyAccess access{.intervals = intervals, .is_write = true};
+    const std::shared_ptr<CompiledStatement> compiled = get_compiled_statement(Input::match);
+    const Status syntax = co_await compile_statement(context_, compiled);
+    FirstMatchSearch search(context_, compiled);
+
+    const auto step = [&](const Collection& collection, WriteSession& session) -> Status {
+      ASSIGN_OR_RETURN(const bool is_repeat, answer_from_record(session));
+      if (is_repeat) return {};
+      if (!syntax.ok()) return finish_statement(session, syntax.error(), hull.min, hull.max);
+      auto outcome = search.evaluate(write_batch_, collection, access);
+      if (!outcome.ok()) return finish_statement(session, outcome.error(), hull.min, hull.max);
+      if (!outcome->has_value()) return {};
+      const FirstMatchSearch::Match& match = **outcome;
+      if (match.document)
+        context_.statistics.record_operation(collection.schema->incarnation, match.key);
+      return finish_statement(session,
+                              context_.document_writer.stage_statement(
+                                  write_batch_, collection, compiled, match.key, match.document),
+                              hull.min, hull.max);
+    };
+    CO_RETURN_IF_ERROR(co_await command_.run_step(access, step));
+    while (reply_.results_size() == result_count) {
+      CO_RETURN_IF_ERROR(co_await search.advance());
+      CO_RETURN_IF_ERROR(co_await command_.run_step(access, step, search.is_repeating()));
+    }
+    search.add_profile(reply_);
+    co_return Status();
+  }
+
+  Result<bool> answer_from_record(WriteSession& session) {
+    ASSIGN_OR_RETURN(std::optional<StatementResult> recorded,
+                     session.find_result(get_statement().index()));
+    if (!recorded) return false;
+    WAYBILL_PROBE(context_.runtime, "shard_write_answered_from_record");
+    *reply_.add_results() = *std::move(recorded);
+    return true;
+  }
+
+  // Records the outcome of the current statement, whose target WriteSession::record_result defines.
+  Status finish_statement(WriteSession& session, Result<StatementResult> outcome,
+                          std::string_view min, std::string_view max) {
+    if (!outcome.ok() && !command_.is_statement_error(outcome.error()))
+      return std::move(outcome).error();
+    const std::uint32_t index = get_statement().index();
+    StatementResult& result = *reply_.add_results();
+    result = outcome.ok() ? *std::move(outcome)
+                          : messages::make_failed_result(std::move(outcome).error());
+    // A restore needs the details to tell an existing document from a refused one. Their size is
+    // bounded by that of the request's `_id` values.
+    if (!request_.is_restore() || !messages::is_duplicate_id(result.error()))
+      error_size_limit_.limit_error(result);
+    if (!result.is_attempt_void()) session.record_result(index, min, max, result);
+    return {};
+  }
+
+  WriteContext& context_;
+  // Shared with background jobs.
+  std::shared_ptr<messages::WriteRequest> shared_request_;
+  messages::WriteRequest& request_;
+  WriteCommand command_;
+  WriteBatch& write_batch_;
+  messages::WriteReply reply_;
+  messages::ErrorSizeLimit error_size_limit_;
+  storage::Value inserted_document_;
+  bool has_large_document_ = false;
+  std::shared_ptr<CompiledStatement> compiled_;
+  // Of the last statement that execute_lookup left to a search.
+  int search_position_ = -1;
+};
+
+}  // namespace
+
+Task<Result<rpc::SharedReply<messages::WriteReply>>> write_documents(
+    WriteContext& context, messages::WriteRequest& request) {
+  StatementBatch batch(context, request);
+  co_return co_await batch.execute();
+}
+
+}  // namespace waybill::shard

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+#include "storage/store/sorted_run.h"
+
+namespace waybill::storage {
+
+// Sorted runs of which a later one overrides an earlier one. Copies share the runs.
+class RunStack {
+ public:
+  // Iterates over a range of the data beneath the runs.
+  using Source = std::function<Status(const KeyRange&, const Visitor&)>;
+
+  // Every read within the range of the runs searches each level.
+  static constexpr std::size_t max_level_count = 16;
+
+  bool empty() const { return levels_.empty(); }
+  // Returns false and adds nothing if the run would need more than max_level_count levels.
+  bool add_run(std::shared_ptr<const SortedRun> run);
+
+  std::optional<SortedRun::Entry> find(std::string_view key) const;
+  // Visits the latest entry of each key in `range`, in ascending order, removals too.
+  void visit_entries(const KeyRange& range, const Visitor& visitor) const;
+  // Visits `range` of the result of applying the runs to `older`, which iterates in the same
+  // direction. The keys and values of a run stay valid while the stack lives.
+  Status visit_merged(const KeyRange& range, Direction direction, const Source& older,
+                      const Visitor& visitor) const;
+
+ private:
+  // Sorted, with disjoint key ranges.
+  using Level = std::vector<std::shared_ptr<const SortedRun>>;
+
+  static Status visit_levels(std::span<const Level> levels, const KeyRange& range,
+                             Direction direction, const Source& older, const Visitor& visitor,
+                             bool visits_removals);
+
+  // A level overrides those before it.
+  std::vector<Level> levels_;
+};
+
+}  // namespace waybill::storage

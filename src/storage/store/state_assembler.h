@@ -1,0 +1,35 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "storage/disk/data_directory.h"
+#include "storage/store/snapshot.h"
+
+namespace waybill::storage {
+
+// Builds a staged checkpoint from keys and values, in place of another member's files. Every method
+// blocks. Call them from one ordered thread pool.
+class StateAssembler {
+ public:
+  // Values above `chunk_bytes` are stored in chunks.
+  StateAssembler(std::shared_ptr<const DataDirectory> directory, std::size_t chunk_bytes)
+      : directory_(std::move(directory)), chunk_bytes_(chunk_bytes) {}
+
+  // Adds to the state of `position`, which begins empty after remove_files. `entries` are in
+  // ascending order.
+  Status add_entries(const std::vector<KeyValue>& entries, const AppliedPosition& position);
+  // Moves the state to the staging directory. Requires a preceding add_entries.
+  Status stage_state();
+  // Removes the unfinished state and the staging directory.
+  Status remove_files();
+
+ private:
+  std::shared_ptr<const DataDirectory> directory_;
+  std::size_t chunk_bytes_;
+  // Without an engine until the first add_entries.
+  OpenedEngine assembly_;
+};
+
+}  // namespace waybill::storage

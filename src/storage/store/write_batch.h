@@ -1,0 +1,57 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <utility>
+#include <variant>
+#include <vector>
+
+#include "storage/store/sorted_run.h"
+#include "storage/types.h"
+
+namespace waybill::storage {
+
+// Mutations that take effect atomically, in the order in which they were added.
+class WriteBatch {
+ public:
+  struct KeyMutation {
+    std::string key;
+    // Null removes the key.
+    Value value;
+    CachePolicy cache_policy = CachePolicy::keep;
+  };
+  using Mutation = std::variant<KeyMutation, KeyRange, std::shared_ptr<const SortedRun>>;
+
+  // A null `value` removes the key.
+  void put(std::string key, Value value, CachePolicy policy = CachePolicy::keep) {
+    mutations_.emplace_back(KeyMutation{std::move(key), std::move(value), policy});
+  }
+  void put(std::string key, std::string value, CachePolicy policy = CachePolicy::keep) {
+    put(std::move(key), make_value(std::move(value)), policy);
+  }
+  void remove(std::string key) { put(std::move(key), Value(), CachePolicy::bypass); }
+  // Costs the same for any number of keys, but slows later scans slightly until compaction, so it
+  // is not for every request. Requires a non-empty range.end.
+  void remove_range(KeyRange range) { mutations_.emplace_back(std::move(range)); }
+
+  // Puts every entry of a SortedRun with CachePolicy::bypass, at a fraction of the time and memory.
+  // Requires SortedRun::is_well_formed(*bytes).
+  void put_run(Value bytes) {
+    mutations_.emplace_back(std::make_shared<const SortedRun>(std::move(bytes)));
+  }
+
+  // For a member that serves few reads: CachePolicy::keep then adds only some keys to the cache.
+  // See Options::standby_cache_interval.
+  void mark_as_standby() { is_standby_ = true; }
+  bool is_standby() const { return is_standby_; }
+
+  bool is_empty() const { return mutations_.empty(); }
+  std::vector<Mutation>& get_mutations() { return mutations_; }
+
+ private:
+  std::vector<Mutation> mutations_;
+  bool is_standby_ = false;
+};
+
+}  // namespace waybill::storage
