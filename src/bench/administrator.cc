@@ -4,6 +4,7 @@
 #include <limits>
 #include <set>
 
+#include "bench/collection_marker.h"
 #include "document/value.h"
 
 namespace waybill::bench {
@@ -52,13 +53,26 @@ Task<Result<bool>> Administrator::stop_balancer() {
   co_return true;
 }
 
+Task<Status> Administrator::run_collection_command(std::string_view name) {
+  session_.begin_command().append_string(name, options_.collection);
+  CO_RETURN_IF_ERROR(
+      co_await session_.run_command(Session::Kind::administration, options_.database));
+  co_return Status();
+}
+
+Task<Result<bool>> Administrator::check_collection() {
+  return check_collection_marker(session_, options_);
+}
+
 Task<Status> Administrator::create_collection() {
-  session_.begin_command().append_string("drop", options_.collection);
-  const auto reply =
-      co_await session_.run_command(Session::Kind::administration, options_.database);
-  if (!reply.ok() && reply.error().code != ErrorCode::namespace_not_found) co_return reply.error();
-  if (options_.range_count == 0) co_return Status();
+  CO_ASSIGN_OR_RETURN(const bool exists, co_await check_collection());
+  if (exists) CO_RETURN_IF_ERROR(co_await run_collection_command("drop"));
+  if (options_.range_count == 0) {
+    CO_RETURN_IF_ERROR(co_await run_collection_command("create"));
+    co_return co_await mark_collection(session_, options_);
+  }
   CO_RETURN_IF_ERROR(co_await shard_collection());
+  CO_RETURN_IF_ERROR(co_await mark_collection(session_, options_));
   if (!options_.skips_spread) CO_RETURN_IF_ERROR(co_await spread_ranges());
   co_return co_await split_into(options_.range_count);
 }

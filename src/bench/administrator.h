@@ -32,7 +32,10 @@ class Administrator {
   Administrator(Runtime& runtime, const Options& options, const Uri& uri)
       : options_(options), session_(runtime, options, uri, 0) {}
 
-  // Drops the collection, shards it, splits it and gives each shard an equal part of the keys.
+  // Returns whether the collection exists. Fails if the generator has not created it.
+  Task<Result<bool>> check_collection();
+  // Replaces the collection of an earlier run. Shards and splits the new one, and gives each shard
+  // an equal part of the keys.
   Task<Status> create_collection();
   // Returns whether the balancer was on.
   Task<Result<bool>> stop_balancer();
@@ -45,6 +48,7 @@ class Administrator {
     return session_.run_command(Session::Kind::administration, "admin");
   }
   Task<Status> run_simple_command(std::string_view name);
+  Task<Status> run_collection_command(std::string_view name);
   Task<Status> shard_collection();
   // Splits at the boundaries that `part_count` equal parts have when rounded to whole ranges.
   Task<Status> split_into(std::size_t part_count);

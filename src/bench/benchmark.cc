@@ -134,13 +134,19 @@ Task<Status> Benchmark::run_phase(Phase phase, std::string_view name) {
 }
 
 Task<Status> Benchmark::prepare_collection() {
+  const bool creates_collection = !options_.skips_setup && !options_.skips_load;
+  CO_ASSIGN_OR_RETURN(const bool exists, co_await administrator_.check_collection());
+  if (!exists && !creates_collection) {
+    co_return make_error(ErrorCode::namespace_not_found,
+                         "{} does not exist; --skip-setup and --skip-load require an earlier setup",
+                         options_.get_namespace());
+  }
   CO_ASSIGN_OR_RETURN(const bool has_history, read_history_file(file_system_, workload_));
   // If this run is interrupted, the file will no longer describe the shipments.
   if (!options_.history_path.empty()) {
     CO_RETURN_IF_ERROR(file_system_.remove_path(options_.history_path));
   }
   const bool is_sharded = options_.range_count > 0;
-  const bool creates_collection = !options_.skips_setup && !options_.skips_load;
   // The balancer would merge the empty ranges before the load fills them.
   bool restarts_balancer = false;
   if (is_sharded && (creates_collection || options_.stops_balancer)) {

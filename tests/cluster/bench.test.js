@@ -40,6 +40,21 @@ for (const flags of [
   });
 }
 
+test('a collection that bench did not create is refused and left unchanged', async () => {
+  const collection = (await cluster.connect()).db('ravelo').collection('production');
+  // The marker of an earlier collection of that name must not count.
+  await runCorrectBench({ collection: 'production', ranges: 0, 'setup-only': true });
+  await collection.drop();
+  await collection.insertOne({ _id: 'parcel' });
+  for (const flags of [{}, { 'setup-only': true }, { 'skip-setup': true }, { 'skip-load': true }]) {
+    const { result } = startSmallBench({ collection: 'production', ...flags });
+    await assert.rejects(result, /code 2[^]*ravelo.production exists, and waybill bench did not/);
+  }
+  assert.deepEqual(await collection.find().toArray(), [{ _id: 'parcel' }]);
+  const { result } = startSmallBench({ collection: 'missing', 'skip-setup': true });
+  await assert.rejects(result, /ravelo.missing does not exist/);
+});
+
 test('two generators share a collection and their reports merge', async () => {
   await runCorrectBench({ 'setup-only': true });
   const getOutputPath = (index) => path.join(cluster.directory, `report${index}.json`);
