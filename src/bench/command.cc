@@ -36,7 +36,8 @@ class OptionGroup {
 
 void add_data_options(OptionGroup group, Options& options) {
   group.add_option("--database", options.database, "Database of the collection");
-  group.add_option("--collection", options.collection, "Collection, which the setup DROPS");
+  group.add_option("--collection", options.collection,
+                   "Collection to create; one that bench did not create is refused");
   group.add_option("--seed", options.seed, "Determines the shipments and the traffic");
   group.add_number("--documents", options.document_count, 1, 2'000'000'000,
                    "Shipments to load, in all generators together");
@@ -52,13 +53,15 @@ void add_data_options(OptionGroup group, Options& options) {
   group.add_flag("--skip-spread", options.skips_spread, "Leave all ranges on one shard");
   group.add_flag("--stop-balancer", options.stops_balancer, "Stop the balancer and leave it off");
   CLI::Option* skip_setup = group.add_flag("--skip-setup", options.skips_setup,
-                                           "Load into the existing, empty collection");
+                                           "Load into the empty collection of --setup-only");
   CLI::Option* skip_load =
       group.add_flag("--skip-load", options.skips_load,
                      "Continue on the shipments of an earlier run with the same data options");
-  group.add_option("--history", options.history_path,
-                   "File that keeps the expected state between runs, so that --skip-load starts "
-                   "without reading every shipment");
+  group
+      .add_option("--history", options.history_path,
+                  "File that keeps the expected state between runs, so that --skip-load starts "
+                  "without reading every shipment")
+      ->type_name("FILE");
   group.add_flag("--setup-only", options.is_setup_only, "Exit before the load")
       ->excludes(skip_setup, skip_load);
   group.add_flag("--skip-verification", options.skips_verification,
@@ -151,6 +154,7 @@ void register_command(CLI::App& parent, int& exit_code) {
       ->group("Results");
   command
       .add_option("--output", options->output_path, "Write the report with histograms to a file")
+      ->type_name("FILE")
       ->group("Results");
   OptionGroup(command, "Results")
       .add_number("--report-interval", options->report_interval_seconds, 0, 86'400,

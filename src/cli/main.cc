@@ -1,9 +1,27 @@
+#include "base/local_path.h"
 #include "bench/command.h"
 #include "checker/command.h"
 #include "cli/allocator.h"
 #include "cli/commands.h"
 #include "node/version.h"
 #include "simulation/command.h"
+
+namespace {
+
+// Makes every option of the type DIRECTORY or FILE refuse a value that is not a local path.
+void require_local_paths(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    const std::string type = option->get_type_name();
+    if (!type.starts_with("DIRECTORY") && !type.starts_with("FILE")) continue;
+    option->check([](const std::string& path) {
+      const waybill::Status status = waybill::validate_local_path(path);
+      return status.ok() ? "" : status.error().message;
+    });
+  }
+  for (CLI::App* subcommand : command.get_subcommands({})) require_local_paths(*subcommand);
+}
+
+}  // namespace
 
 // Exit status: 0 on success, 1 if the command failed, 2 if the command line is invalid.
 int main(int argc, char** argv) {
@@ -25,6 +43,7 @@ int main(int argc, char** argv) {
   bench::register_command(app, exit_code);
   simulation::register_command(app, exit_code);
   checker::register_command(app, exit_code);
+  require_local_paths(app);
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {

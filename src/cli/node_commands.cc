@@ -80,7 +80,9 @@ void register_credentials_command(CLI::App& app, int& exit_code) {
       "generate-credentials", "Create the certificates, keys and passwords of a cluster");
   const auto directory = std::make_shared<std::string>();
   const auto host_names = std::make_shared<std::vector<std::string>>();
-  command.add_option("--directory", *directory, "Directory to create")->required();
+  command.add_option("--directory", *directory, "Directory to create")
+      ->type_name("DIRECTORY")
+      ->required();
   command.add_option("--host", *host_names,
                      "Names or addresses at which clients and monitoring reach the nodes");
   set_action(command, exit_code, [directory, host_names]() -> Status {

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <optional>
 
+#include "base/local_path.h"
 #include "node/toml.h"
 #include "runtime/network.h"
 
@@ -59,6 +60,11 @@ struct FieldParser {
     if (!address.empty()) RETURN_IF_ERROR(parse_address(address));
     *field.value = std::move(address);
     return {};
+  }
+
+  Status operator()(Setting::Path field) const {
+    RETURN_IF_ERROR(validate_local_path(text));
+    return (*this)(field.value);
   }
 
   Status operator()(bool* field) const {
@@ -128,6 +134,7 @@ struct FieldFormatter {
   std::string operator()(const auto* field) const { return fmt::to_string(*field); }
   std::string operator()(Setting::Name field) const { return *field.value; }
   std::string operator()(Setting::Address field) const { return *field.value; }
+  std::string operator()(Setting::Path field) const { return *field.value; }
   std::string operator()(Duration* field) const { return fmt::to_string(*field / 1.0ms); }
   std::string operator()(LogLevel* field) const { return std::string(get_level_name(*field)); }
 

@@ -15,7 +15,7 @@ std::vector<Setting> list_process_settings(Settings& settings) {
       {"log_level", &settings.log_level, "debug, info, warning, error or off"},
       {"failure_domain", &settings.failure_domain,
        "The rack or zone that fails together with this member; by default its address's host"},
-      {"marker_directory", &settings.marker_directory,
+      {"marker_directory", Setting::Path{&settings.marker_directory},
        "Directory on tmpfs for the markers that tell a restart from a reboot"},
       {"shutdown_timeout_ms", &settings.shutdown_timeout,
        "Longest wait of a stopping member for its leadership transfer, and for its flush"},
@@ -152,10 +152,12 @@ std::vector<Setting> list_identity_settings(Settings& settings) {
       {"shard", Setting::Name{&settings.set_name}, "A shard member's shard"},
       {"members", &settings.members,
        "The members of that shard at its first start: name=host:port,..."},
-      {"data_directory", &settings.data_directory, "A shard or config member's log and data"},
-      {"credentials_directory", &settings.credentials_directory,
+      {"data_directory", Setting::Path{&settings.data_directory},
+       "A shard or config member's log and data"},
+      {"credentials_directory", Setting::Path{&settings.credentials_directory},
        "From 'waybill generate-credentials'; enables TLS and authentication"},
-      {"pid_file", &settings.pid_file, "A file that holds the process's PID and a lock"},
+      {"pid_file", Setting::Path{&settings.pid_file},
+       "A file that holds the process's PID and a lock"},
   };
 }
 

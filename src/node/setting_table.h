@@ -21,13 +21,18 @@ struct Setting {
   struct Address {
     std::string* value;
   };
+  // A path in the local file system.
+  struct Path {
+    std::string* value;
+  };
   // Accepts the suffixes KiB, MiB, GiB and TiB.
   struct Bytes {
     std::uint64_t* value;
   };
   // A Duration is in milliseconds. A ReplicaSet is "name=host:port,name=host:port".
-  using Field = std::variant<std::string*, Name, Address, bool*, std::uint32_t*, std::uint64_t*,
-                             Bytes, double*, Duration*, LogLevel*, replication::ReplicaSet*>;
+  using Field =
+      std::variant<std::string*, Name, Address, Path, bool*, std::uint32_t*, std::uint64_t*, Bytes,
+                   double*, Duration*, LogLevel*, replication::ReplicaSet*>;
 
   std::string_view name;
   Field field;

@@ -133,7 +133,8 @@ void register_command(CLI::App& parent, int& exit_code) {
                   "Print the parameters and logs of one seed: warning shows faults, info "
                   "administration commands, debug every command and internal message")
       ->check(CLI::IsMember({"debug", "info", "warning", "error", "off"}));
-  command.add_option("--history", arguments->history_path, "Write one seed's history to this file");
+  command.add_option("--history", arguments->history_path, "Write one seed's history to this file")
+      ->type_name("FILE");
   BehaviorSelection& behaviors = runner.simulation.behaviors;
   command.add_option("--disable", behaviors.disabled_names, "Commands and faults to omit")
       ->delimiter(',');

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <string_view>
+
+#include "base/result.h"
+
+namespace waybill {
+
+// Fails with bad_value if other programs would take `path` for a remote location or a standard
+// stream: "s3://bucket/key", "host:/directory" or "-". The prefix "./" names such a local file.
+inline Status validate_local_path(std::string_view path) {
+  const std::size_t separator = path.find('/');
+  const bool is_remote = separator != path.npos && path.substr(0, separator).ends_with(':');
+  if (!is_remote && path != "-") return {};
+  return make_error(ErrorCode::bad_value, "expected a path in the local file system, got {} '{}'",
+                    is_remote ? "the URL" : "the standard stream", path);
+}
+
+}  // namespace waybill
