@@ -11,6 +11,7 @@
 #include "runtime/file_system.h"
 #include "security/certificates.h"
 #include "security/scram.h"
+#include "security/secret_file.h"
 #include "security/user.h"
 
 namespace waybill::security {
@@ -88,6 +89,10 @@ Status generate_credentials(Runtime& runtime, const std::string& directory,
 
 Result<Credentials> load_credentials(Runtime& runtime, const std::string& directory) {
   FileSystem& file_system = runtime.get_file_system();
+  for (const char* name :
+       {"/node-key.pem", "/client-key.pem", "/root-user", "/root-password", "/monitoring-token"}) {
+    RETURN_IF_ERROR(check_secret_file(directory + name));
+  }
   Credentials credentials;
   credentials.internal_tls = {directory + "/node.pem", directory + "/node-key.pem",
                               directory + "/authority.pem"};

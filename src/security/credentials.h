@@ -33,7 +33,7 @@ struct Credentials {
 Status generate_credentials(Runtime& runtime, const std::string& directory,
                             const std::vector<std::string>& host_names);
 
-// Blocks.
+// Fails if other users have access to a key, a password or a token. Blocks.
 Result<Credentials> load_credentials(Runtime& runtime, const std::string& directory);
 
 }  // namespace waybill::security

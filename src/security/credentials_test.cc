@@ -81,5 +81,28 @@ TEST_F(CredentialsTest, RefusesToOverwriteAndRefusesBadHosts) {
             ErrorCode::bad_value);
 }
 
+TEST_F(CredentialsTest, RefusesSecretsThatOtherUsersCanAccess) {
+  using std::filesystem::permissions;
+  using std::filesystem::perms;
+  make_credentials("/shared");
+  const std::string path = directory + "/shared";
+  std::filesystem::copy_file(path + "/node-key.pem", path + "/client-key.pem");
+  permissions(path + "/authority.pem", perms{0644});
+  for (const char* name :
+       {"/node-key.pem", "/client-key.pem", "/root-user", "/root-password", "/monitoring-token"}) {
+    for (const int mode : {0604, 0602, 0620}) {
+      permissions(path + name, perms(mode));
+      permissions(path, perms{0700});
+      EXPECT_TRUE(load_credentials(runtime, path).ok()) << name;
+      permissions(path, perms{0755});
+      const Result<Credentials> credentials = load_credentials(runtime, path);
+      ASSERT_FALSE(credentials.ok()) << name;
+      EXPECT_TRUE(credentials.error().message.ends_with("chmod 600 " + path + name));
+    }
+    permissions(path + name, perms{0600});
+  }
+  EXPECT_TRUE(load_credentials(runtime, path).ok());
+}
+
 }  // namespace
 }  // namespace waybill::security

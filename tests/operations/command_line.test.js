@@ -1,7 +1,7 @@
 // The `waybill cluster` life cycle and the checks of settings and host limits.
 import assert from 'node:assert/strict';
 import { existsSync } from 'node:fs';
-import { cp, mkdtemp, readdir, readFile, rm, writeFile } from 'node:fs/promises';
+import { chmod, cp, mkdtemp, readdir, readFile, rm, writeFile } from 'node:fs/promises';
 import os from 'node:os';
 import path from 'node:path';
 import { after, before, describe, test } from 'node:test';
@@ -25,6 +25,43 @@ describe('without a cluster', () => {
       /unknown setting 'cache'/,
     );
     assert.ok(!existsSync(path.join(directory, 'cluster.toml')));
+  });
+
+  test('no option or setting takes a URL for a local path', async () => {
+    const url = 's3://bucket/monday';
+    for (const argumentList of [
+      ['backup', '--directory', directory, '--output', url],
+      ['backup', '--directory', directory, '--output', '-'],
+      ['archive', '--directory', directory, '--output', url],
+      ['restore', '--directory', directory, '--input', url],
+      ['roll-forward', '--input', directory, '--archive', directory, '--output', url],
+      ['cluster', 'start', '--directory', url],
+      ['cluster', 'status', '--settings', url],
+      ['cluster', 'start', '--directory', directory, '--set', `marker_directory=${url}`],
+      ['generate-credentials', '--directory', url],
+      ['bench', '--output', url],
+      ['bench', '--history', url],
+      ['simulate', '--seed', 1, '--history', url],
+      ['shard', '--data-directory', url],
+      ['router', '--credentials-directory', url],
+      ['router', '--pid-file', url],
+    ]) {
+      await assert.rejects(runWaybill(...argumentList), /expected a path in the local file system/);
+    }
+  });
+
+  test('a node refuses a private key that other users can read', async () => {
+    const credentials = path.join(directory, 'credentials');
+    await runWaybill('generate-credentials', '--directory', credentials);
+    const checkRouter = () =>
+      runWaybill(
+        ...['router', '--check', '--name', 'r', '--cluster-id', 'c', '--listen', '0'],
+        ...['--config-members', 'c=127.0.0.1:0', '--credentials-directory', credentials],
+      );
+    await chmod(credentials, 0o755);
+    await checkRouter();
+    await chmod(path.join(credentials, 'node-key.pem'), 0o644);
+    await assert.rejects(checkRouter(), /node-key.pem is secret, but its mode 0644/);
   });
 
   test('listening beyond loopback requires credentials', async () => {
