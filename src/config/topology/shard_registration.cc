@@ -6,6 +6,7 @@
 #include "config/reconciliation/shard_reset.h"
 #include "messages/shard_methods.h"
 #include "messages/shard_record.h"
+#include "replication/membership.h"
 
 namespace waybill::config {
 namespace {
@@ -67,6 +68,14 @@ Status require_no_later_removal(const Catalog& catalog, const messages::AddShard
                     request.name());
 }
 
+Status require_fault_tolerance(const ReplicaSet& replica_set) {
+  const std::size_t voter_count = replication::count_voters(replica_set);
+  if (voter_count >= replication::expected_voter_count) return {};
+  return make_error(ErrorCode::illegal_operation,
+                    "shard '{}' has {} voting members, and needs {} to survive the loss of one",
+                    replica_set.name(), voter_count, replication::expected_voter_count);
+}
+
 // Answers a request that cannot start its command: with the recorded outcome, or a new ticket.
 Task<Result<messages::ShardRecord>> answer_without_claim(const Context& context,
                                                          CommandRunner& commands,
@@ -107,6 +116,8 @@ Task<Result<messages::ShardRecord>> register_shard(const Context& context, Comma
   const Catalog& catalog = context.catalog;
   CO_RETURN_IF_ERROR(context.log.get_replica().check_primary());
   CO_ASSIGN_OR_RETURN(ReplicaSet discovered, co_await context.shards.discover_replica_set(request));
+  if (request.accepts_data_loss() || !catalog.resolve_shard(request.name()).ok())
+    CO_RETURN_IF_ERROR(require_fault_tolerance(discovered));
   // The member that answered may have reported an identifier that is not committed.
   discovered.clear_id();
   ReplicaSetClient set = context.shards.connect_to_set(std::move(discovered));
