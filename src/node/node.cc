@@ -119,7 +119,10 @@ replication::Options Node::make_replication_options() const {
       settings_.role == Role::shard ? settings_.members : settings_.config_members;
   options.initial_set.set_name(make_identity(settings_).set_name);
   options.is_initial_set_current = settings_.role == Role::config;
-  if (settings_.role == Role::config) options.announcement_wait = config_announcement_wait;
+  if (settings_.role == Role::config) {
+    options.announcement_wait = config_announcement_wait;
+    options.initial_set.set_cluster_version(to_underlying(newest_cluster_version));
+  }
   options.directory = settings_.data_directory + "/replication";
   options.marker_path = get_marker_path(settings_);
   return options;

@@ -4,6 +4,7 @@
 
 #include <string>
 
+#include "base/cluster_version.h"
 #include "base/result.h"
 #include "replication/administration.pb.h"
 #include "rpc/method.h"
@@ -24,6 +25,10 @@ bool is_voter(const ReplicaSet& replica_set, const std::string& name);
 std::uint64_t get_disk_epoch(const ReplicaSet& replica_set, const std::string& name);
 void set_disk_epoch(ReplicaSet& replica_set, const std::string& name, std::uint64_t disk_epoch);
 std::size_t count_voters(const ReplicaSet& replica_set);
+
+inline ClusterVersion get_cluster_version(const ReplicaSet& replica_set) {
+  return ClusterVersion{replica_set.cluster_version()};
+}
 
 bool is_removed(const ReplicaSet& replica_set, const std::string& name);
 bool is_retained(const ReplicaSet& replica_set, const std::string& name);

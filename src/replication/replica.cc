@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "replication/control/cluster_identity.h"
 #include "replication/control/leadership_transfer.h"
 #include "replication/handlers.h"
 
@@ -225,6 +226,17 @@ Task<Status> Replica::trust_disk() {
   co_await consensus.wait_for_hard_state_sync();
   consensus.run_step([](Core& core) { core.trust_disk(); });
   co_return Status();
+}
+
+Task<Status> Replica::join_cluster(ClusterVersion version, std::string cluster_uuid,
+                                   MonotonicTime deadline) {
+  CO_RETURN_IF_ERROR(check_primary());
+  co_return co_await replication::join_cluster(member_->get_leadership(), version,
+                                               std::move(cluster_uuid), deadline);
+}
+
+ClusterVersion Replica::get_cluster_version() const {
+  return replication::get_cluster_version(get_replica_set());
 }
 
 void Replica::set_registry(RegistryReader read_registry) {

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/cluster_version.h"
 #include "replication/administration.pb.h"
 #include "replication/options.h"
 #include "replication/state_machine.h"
@@ -119,6 +120,13 @@ class Replica {
   // Ends the recovering state at the operator's risk: acknowledged writes may be lost. Changes
   // nothing while the set has a primary, and then fails if this member is still recovering.
   Task<Status> trust_disk();
+
+  // On the primary: commits that the set has at least `version` and, unless it is empty,
+  // `cluster_uuid`. Fails with illegal_operation if the set has another UUID.
+  Task<Status> join_cluster(ClusterVersion version, std::string cluster_uuid,
+                            MonotonicTime deadline);
+  // As of the last applied entry, and so equal on all members inside StateMachine::apply_entry.
+  ClusterVersion get_cluster_version() const;
 
   // Call before start(), for a set that another service registers.
   void set_registry(RegistryReader read_registry);

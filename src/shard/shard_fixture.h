@@ -25,6 +25,7 @@ class TestShard {
         server_(runtime_, {"cluster", name + "-0", name}),
         client_(runtime_, server_.get_identity()) {
     options.replication.initial_set.set_name(name);
+    options.replication.initial_set.set_cluster_version(to_underlying(newest_cluster_version));
     replication::Member& member = *options.replication.initial_set.add_members();
     member.set_name(name + "-0");
     member.set_address(name + ":7000");

@@ -170,6 +170,8 @@ Task<Result<messages::ListShardsReply>> ReadService::list_shards(
   reply.set_version(context_.catalog.cluster.shards_version());
   reply.set_last_shard_id(context_.catalog.cluster.last_shard_id());
   reply.set_config_set_id(context_.log.get_replica().get_replica_set().id());
+  reply.set_cluster_version(context_.log.get_replica().get_replica_set().cluster_version());
+  reply.set_cluster_uuid(context_.log.get_replica().get_replica_set().cluster_uuid());
   for (const auto& [id, shard] : context_.catalog.shards) *reply.add_shards() = shard;
   co_return std::move(reply);
 }

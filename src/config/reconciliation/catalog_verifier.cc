@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "config/commands/rename_plans.h"
+#include "config/topology/shard_registration.h"
 #include "messages/config_methods.h"
 #include "messages/shard_methods.h"
 
@@ -324,7 +325,7 @@ Task<> CatalogVerifier::run_shard_updates(ShardId shard) {
 Task<Status> CatalogVerifier::send_version(ShardId shard, ShardState& state) {
   const Catalog& catalog = context_.catalog;
   const std::uint64_t version = get_catalog_version();
-  messages::ClaimShardRequest request;
+  messages::ClaimShardRequest request = make_claim_request(context_);
   *request.mutable_history() = catalog.cluster.history();
   *request.mutable_former_config_set_ids() = catalog.cluster.former_config_set_ids();
   // A shard that cannot log the version must not hold up the verification.

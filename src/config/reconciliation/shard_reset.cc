@@ -234,8 +234,7 @@ Task<Result<ShardRecord>> reset_shard(const Context& context, CommandRunner& com
   };
   CO_RETURN_IF_ERROR(
       co_await commands.run_command({find_identity(request), CommandKind::single_change, planner}));
-  messages::ClaimShardRequest claim;
-  claim.set_config_set_id(context.log.get_replica().get_replica_set().id());
+  const messages::ClaimShardRequest claim = make_claim_request(context);
   CO_ASSIGN_OR_RETURN(const ReplicaSet replica_set,
                       co_await call_set(context, set, shard_methods::claim_shard, claim));
   CO_RETURN_IF_ERROR(co_await replace_lost_shard(context, replica_set));

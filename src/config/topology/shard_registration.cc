@@ -17,8 +17,7 @@ using replication::ReplicaSetClient;
 
 // `shard` is the record that the claimed set must match, or null.
 messages::ClaimShardRequest make_claim(const Context& context, const messages::ShardRecord* shard) {
-  messages::ClaimShardRequest claim;
-  claim.set_config_set_id(context.log.get_replica().get_replica_set().id());
+  messages::ClaimShardRequest claim = make_claim_request(context);
   claim.set_is_new(shard == nullptr);
   if (shard == nullptr || shard->set_id() != 0) return claim;
   // Format 1 has no identifiers, so only its collections tell the shard from an emptied one.
@@ -110,6 +109,15 @@ Plan plan_addition(const Catalog& catalog, const messages::AddShardRequest& requ
 }
 
 }  // namespace
+
+messages::ClaimShardRequest make_claim_request(const Context& context) {
+  const ReplicaSet& config_set = context.log.get_replica().get_replica_set();
+  messages::ClaimShardRequest claim;
+  claim.set_config_set_id(config_set.id());
+  claim.set_cluster_version(config_set.cluster_version());
+  claim.set_cluster_uuid(config_set.cluster_uuid());
+  return claim;
+}
 
 Task<Result<messages::ShardRecord>> register_shard(const Context& context, CommandRunner& commands,
                                                    const messages::AddShardRequest& request) {

@@ -5,6 +5,9 @@
 
 namespace waybill::config {
 
+// Makes a shard belong to this config service, with its cluster version and UUID.
+messages::ClaimShardRequest make_claim_request(const Context& context);
+
 // Calls the primary of a set that the catalog does not name.
 template <typename Request, typename Reply>
 Task<Result<Reply>> call_set(const Context& context, replication::ReplicaSetClient& set,

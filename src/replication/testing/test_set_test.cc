@@ -18,6 +18,7 @@ constexpr const char* marker_directory = "/dev/shm/waybill";
 
 Options add_initial_set(Options options) {
   options.initial_set.set_name("set");
+  options.initial_set.set_cluster_version(to_underlying(newest_cluster_version));
   for (const char* name : {"a", "b", "c"}) *options.initial_set.add_members() = make_member(name);
   options.directory = std::string(TestSet::data_directory) + "/replication";
   options.marker_path = std::string(marker_directory) + "/marker";

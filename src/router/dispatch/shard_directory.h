@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "base/cluster_version.h"
 #include "base/identifiers.h"
 #include "messages/config.pb.h"
 #include "replication/replica_set_client.h"
@@ -58,6 +59,8 @@ class ShardDirectory {
   // Loads the shards in the background until they have at least this version.
   void observe_version(std::uint64_t version);
   bool is_loaded() const { return load_.has_loaded(); }
+  // The highest that the config service has reported. Every shard has logged it.
+  ClusterVersion get_cluster_version() const { return cluster_version_; }
 
   // True if the process was paused, so that it may have missed the reset of a shard.
   bool has_missed_poll() const { return poll_timer_.has_missed_poll(); }
@@ -108,6 +111,7 @@ class ShardDirectory {
   std::uint64_t announced_version_ = 0;
   // The version of the last installed reply.
   std::uint64_t version_ = 0;
+  ClusterVersion cluster_version_ = ClusterVersion::release_0_2;
   PollTimer poll_timer_;
   Condition poll_ended_;
   CoalescedLoad load_;

@@ -112,6 +112,7 @@ class ScriptedCluster {
 
   static messages::ListShardsReply make_shard_list(const messages::ListShardsRequest&) {
     messages::ListShardsReply reply;
+    reply.set_cluster_version(to_underlying(newest_cluster_version));
     for (const std::uint32_t id : {1, 2}) {
       messages::ShardRecord& shard = *reply.add_shards();
       shard.set_id(id);

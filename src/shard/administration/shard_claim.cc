@@ -67,6 +67,8 @@ messages::ShardCatalog describe_catalog(const LogContext& context,
   messages::ShardCatalog description;
   *description.mutable_shard() = messages::make_shard_record(context.replica.get_replica_set());
   description.set_config_set_id(catalog.get_config_set_id());
+  description.set_cluster_version(context.replica.get_replica_set().cluster_version());
+  description.set_cluster_uuid(context.replica.get_replica_set().cluster_uuid());
   std::uint64_t last_operation_id = std::max(migration.id(), migration.last_finished_id());
   std::size_t byte_count = 0;
   for (const auto& [incarnation, collection] : catalog.get_collections()) {
@@ -123,6 +125,9 @@ Task<Result<replication::ReplicaSet>> claim_shard(LogContext& context,
     return stage_config_set_id(write_batch, request.config_set_id(), is_unused);
   };
   CO_RETURN_IF_ERROR(co_await write_batch.commit_step(step));
+  CO_RETURN_IF_ERROR(co_await context.replica.join_cluster(
+      ClusterVersion{request.cluster_version()}, request.cluster_uuid(),
+      get_request_deadline(context.runtime)));
   co_return context.replica.get_replica_set();
 }
 
