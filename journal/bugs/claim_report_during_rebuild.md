@@ -9,4 +9,4 @@ A checkpoint's install had cleared the catalog in between. The config member too
 
 **Fix:** The member checks its claim again after the handshake.
 
-**Test:** `ClaimReportScenario.MemberReportsNothingWhileItInstallsACheckpoint`.
+**Test:** none remains. The check of the peer's version, during which the catalog could be cleared, has been deleted.

@@ -32,7 +32,7 @@ class ClusterSnapshot {
   std::vector<replication::ReplicaSetClient*> list_sets() const;
   std::uint64_t get_config_set_id() const { return config_set_id_; }
   HybridTime get_time() const { return time_; }
-  // Manifest::last_entry_times. Omits a set whose member was of protocol version 2.
+  // Manifest::last_entry_times.
   const std::map<std::uint64_t, std::uint64_t>& get_last_entry_times() const {
     return last_entry_times_;
   }

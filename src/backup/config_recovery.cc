@@ -38,10 +38,6 @@ Task<Status> recover_config_service(ClusterAccess cluster, messages::RecoverCata
   CO_ASSIGN_OR_RETURN(const messages::RecoverCatalogReply reply,
                       co_await request_recovery(cluster, request));
   progress.notices.assign(reply.notices().begin(), reply.notices().end());
-  if (!reply.has_stored_users()) {
-    for (const messages::UserRecord& user : manifest.users())
-      CO_RETURN_IF_ERROR(co_await restore_user(cluster, user));
-  }
 
   CO_ASSIGN_OR_RETURN(
       const auto recovered,

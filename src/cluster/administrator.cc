@@ -321,7 +321,6 @@ Status Administrator::replace_member(const replication::ReplicaSet& replica_set,
   *request.mutable_added() = added;
   if (removed_name != current_set.name()) request.set_removed_name(removed_name);
   request.set_timeout_ms(to_milliseconds(progress_interval));
-  // A primary of protocol version 2 does not check this.
   RETURN_IF_ERROR(replication::check_member_change(current_set, request));
   // A promoted successor may have died, and must not prevent the removal of the fourth voter.
   const bool is_promoted = replication::is_voter(current_set, added.name());

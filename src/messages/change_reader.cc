@@ -137,9 +137,7 @@ Task<Result<ChangesReply>> read_reply(const ChangeSource& source, ChangeDecoder 
   if (index > replica.get_applied_index()) {
     reply.set_complete_time(to_underlying(std::max(replica.get_applied_time(), closed_time)));
     // The next entries may precede after_time, and their trimming must not fail the reader.
-    if (request.accepts_no_index() && request.next_index() == 0 &&
-        reply.complete_time() < request.after_time())
-      co_return reply;
+    if (request.next_index() == 0 && reply.complete_time() < request.after_time()) co_return reply;
     reply.set_next_index(index);
     reply.set_last_entry_time(index - 1 == replica.get_applied_index()
                                   ? to_underlying(replica.get_applied_time())
@@ -238,7 +236,7 @@ Task<Result<ChangesReply>> read_changes(ChangeSource source, ChangeDecoder decod
       co_return make_error(ErrorCode::unavailable, "the members of {} are changing",
                            source.replica.get_replica_set().name());
     }
-    // The routers of protocol version 2 try the next follower only after a role refusal.
+    // Routers try the next follower only after a role refusal.
     error.code = ErrorCode::follower_lagging;
     // The caller may not know yet a new member that holds the changes.
     replication::FindPrimaryReply membership;

@@ -33,7 +33,6 @@ inline constexpr rpc::Method<InheritMarksRequest, Acknowledgement> inherit_marks
                                                                                  WorkClass::bulk};
 inline constexpr rpc::Method<DropIncarnationRequest, Acknowledgement> drop_incarnation{222};
 inline constexpr rpc::Method<ReadMarksRequest, ReadMarksReply> read_marks{223, WorkClass::bulk};
-inline constexpr rpc::Method<PurgeMarksRequest, Acknowledgement> purge_marks{224};
 inline constexpr rpc::Method<ReceiveRangeRequest, OperationProgress> receive_range{225};
 inline constexpr rpc::Method<FinishMigrationRequest, Acknowledgement> finish_migration{226};
 inline constexpr rpc::Method<RekeyCollectionRequest, OperationProgress> rekey_collection{227};

@@ -226,10 +226,6 @@ std::string IndexSpecification::replace_expiry(std::optional<std::int64_t> secon
 
 IndexSpecification make_id_index() { return make_shard_key_index(ShardKeyPattern()); }
 
-bool has_reference_field(const IndexSpecification& index) {
-  return !std::ranges::all_of(index.fields, document::is_plain_path, &IndexField::path);
-}
-
 const IndexSpecification& get_id_order_index() {
   static const IndexSpecification index = make_plain_index(
       DocumentView(

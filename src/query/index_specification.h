@@ -68,12 +68,9 @@ Status check_index_for_sharding(const IndexSpecification& index,
 // False if the order of document keys already serves `index`, so that it needs no entries.
 bool needs_index_entries(const IndexSpecification& index, const document::ShardKeyPattern& pattern);
 
-// True if a path has a field of a DBRef, which a member of protocol version 2 cannot parse.
-bool has_reference_field(const IndexSpecification& index);
-
 // Under the shard key {_id: "hashed"}, the document keys make `_id` unique but do not order it.
 // This index then holds the entries of `_id_`, and no listing shows it. Its second field only makes
-// it an ordinary index for a member of protocol version 2.
+// it an ordinary index, and is part of the stored format.
 const IndexSpecification& get_id_order_index();
 bool needs_id_order_index(const document::ShardKeyPattern& pattern);
 

@@ -33,8 +33,6 @@ struct QueryContext {
   bool repeats_random_values = false;
   // An expression of constants then fails only if it is evaluated, as in an update's pipeline.
   bool defers_constant_errors = false;
-  // For a router of protocol version 2, which does not merge the $group key {} with {field: null}.
-  bool keeps_empty_group_key = false;
 };
 
 // The most paths of one update or projection.

@@ -372,7 +372,7 @@ Task<> ReplicaSetClient::poll_member(MemberPointer member) {
       }
     }
     if (replica_set_.version() > request.known_version()) continue;
-    // A member of protocol version 2 answers early.
+    // An early answer must not cause a busy loop.
     co_await sleep_until(runtime_, reply.ok() ? end_time : start_time + options_.probe_timeout);
   }
 }

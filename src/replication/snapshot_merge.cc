@@ -94,9 +94,7 @@ Task<Status> SnapshotMerge::find_sources() {
   }
   if (can_read_own_store(context_)) sources_.push_back({std::nullopt, context_.applied_position});
   if (sources_.size() < 2) {
-    co_return make_error(ErrorCode::unavailable,
-                         "{} members offer a snapshot, expected at least 2; a member of protocol "
-                         "version 2 offers none",
+    co_return make_error(ErrorCode::unavailable, "{} members offer a snapshot, expected at least 2",
                          sources_.size());
   }
   std::ranges::stable_sort(sources_, std::greater(),

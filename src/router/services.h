@@ -93,8 +93,6 @@ struct Services {
   std::size_t running_command_count = 0;
   std::size_t running_query_bytes = 0;
   std::uint64_t last_operation_number = 0;
-  // As the config primary said at the start of the latest catalog command.
-  bool are_tickets_enforced = false;
   PeerRouters peers;
 };
 

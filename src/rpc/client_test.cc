@@ -130,35 +130,22 @@ TEST_F(RpcTest, PreviewsABatchBeforeItsFirstRequestStarts) {
   EXPECT_THAT(preview_counts_at_start, testing::ElementsAre(3, 3, 3));
 }
 
-TEST_F(RpcTest, BothSidesLearnTheNewestCommonVersion) {
-  constexpr Method<ErrorBody, ErrorBody> version_method{2};
-  const auto reply_with_version = [](int version) -> Task<Result<ErrorBody>> {
-    ErrorBody reply;
-    reply.set_code(version);
-    co_return reply;
-  };
+TEST_F(RpcTest, ClientLearnsTheNewestCommonVersion) {
+  constexpr Method<ErrorBody, ErrorBody> empty_method{2};
+  const auto send_empty_reply = []() -> Task<Result<ErrorBody>> { co_return ErrorBody(); };
   Server newer_server(runtime, {"cluster", "shard0-1", "shard0", {3, 5}});
-  newer_server.register_handler(version_method, [&](ErrorBody&& /*request*/) {
-    return reply_with_version(runtime.get_scheduler().get_context().protocol_version);
-  });
+  newer_server.register_handler(empty_method,
+                                [&](ErrorBody&& /*request*/) { return send_empty_reply(); });
   ASSERT_TRUE(newer_server.listen("127.0.0.1:0").ok());
   peer.address = fmt::format("127.0.0.1:{}", newer_server.get_port());
   const ErrorBody request;
-  const auto call_version = [&](Client& caller) {
-    return runtime.run_task(caller.call(version_method, peer, request, no_deadline));
-  };
 
-  Client newest_client(runtime, {"cluster", "router0", "", {4, 6}});
-  EXPECT_EQ(call_version(newest_client)->code(), 4);
-  EXPECT_EQ(newest_client.get_protocol_version(peer), 5);
-  EXPECT_EQ(call_version(newest_client)->code(), 5);
-
-  // Its first request is written in a version that the server no longer reads.
-  Client older_client(runtime, {"cluster", "router0", "", {2, 3}});
-  const Error error = call_version(older_client).error();
-  EXPECT_EQ(error.code, ErrorCode::unavailable);
-  EXPECT_FALSE(error.outcome_unknown);
-  EXPECT_EQ(call_version(older_client)->code(), 3);
+  // A client sends its first request before the agreement, which must not make it fail.
+  for (const VersionRange range : {VersionRange{4, 6}, VersionRange{2, 3}}) {
+    Client other_client(runtime, {"cluster", "router0", "", range});
+    EXPECT_TRUE(runtime.run_task(other_client.call(empty_method, peer, request, no_deadline)).ok());
+    EXPECT_EQ(other_client.get_protocol_version(peer), std::min<int>(range.newest, 5));
+  }
 }
 
 TEST_F(RpcTest, RefusalNamesBothVersionRanges) {

@@ -65,10 +65,8 @@ struct VersionRange {
 
   bool contains(std::uint32_t version) const { return version >= oldest && version <= newest; }
 };
-// A release that changes a message raises `newest`, and uses the change only where
-// Client::get_protocol_version or TaskContext::protocol_version has reached it. `oldest` never
-// exceeds the previous release's `newest`. Version 1 had no negotiation.
-inline constexpr VersionRange supported_versions{2, 3};
+// `oldest` never exceeds the previous release's `newest`. Release 0.2.0 has version 3.
+inline constexpr VersionRange supported_versions{3, 3};
 
 // What a node states and checks in the handshake.
 struct Identity {

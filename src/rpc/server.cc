@@ -161,11 +161,6 @@ class Server::Connection final : StreamHandler {
 
   Result<const Registration*> find_registration(const FrameHeader& header) const {
     const Identity& identity = server_.identity_;
-    if (!identity.versions.contains(header.version)) {
-      return make_error(ErrorCode::unavailable,
-                        "a request in protocol version {} preceded the agreement on version {}",
-                        header.version, hello_->version);
-    }
     const auto found = server_.registrations_.find(header.method_id);
     if (found != server_.registrations_.end()) return &found->second;
     return make_error(ErrorCode::command_not_found, "{} does not serve method_id={}",
@@ -219,7 +214,7 @@ class Server::Connection final : StreamHandler {
     request.cancellation = registration->method.cancellation;
     request.arrival_time = runtime_.get_scheduler().get_recent_time();
     request.byte_count = frame.body.size() + request_overhead_bytes;
-    request.context = {caller.work_class, true, header.version, ++server_.last_request_id_,
+    request.context = {caller.work_class, true, ++server_.last_request_id_,
                        header.timeout ? request.arrival_time + *header.timeout : no_deadline};
     if (frame.body.size() > fragment_bytes && caller.work_class != WorkClass::control &&
         caller.work_class != WorkClass::maintenance) {

@@ -23,9 +23,7 @@ struct TaskContext {
   WorkClass work_class = WorkClass::point;
   // A request of class point becomes bulk work once its cpu_time exceeds the quantum.
   bool is_request = false;
-  // For a request from another node: the protocol version in which it is written.
-  std::uint16_t protocol_version = 0;
-  // For such a request: its identifier among those of the rpc::Server.
+  // For a request from another node: its identifier among those of the rpc::Server.
   std::uint32_t request_id = 0;
   // When the request's caller stops waiting. The scheduler does not enforce it.
   MonotonicTime deadline = no_deadline;

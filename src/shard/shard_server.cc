@@ -191,7 +191,6 @@ class ShardServer::Components final : StateMachine::Listener {
       return run_if_confirmed(acknowledge(rename_incarnation(context_, request)));
     });
     register_command(methods::drop_incarnation, drop_incarnation);
-    register_command(methods::purge_marks, purge_marks);
     server.register_handler(methods::claim_shard,
                             [this](auto&& request) { return claim_shard(context_, request); });
     server.register_handler(methods::read_marks,

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "messages/catalog_command.h"
 #include "messages/config_methods.h"
 
 namespace waybill::simulation {
@@ -68,9 +69,9 @@ Task<Status> Cluster::register_shard(std::string name, MonotonicTime deadline) {
     request.add_addresses(member.address());
   }
   while (true) {
-    const auto reply = co_await get_set_client(config_set_name)
-                           .call_primary_idempotent(messages::config_methods::add_shard, request,
-                                                    client_runtime_.get_deadline_after(2s));
+    messages::CatalogCommand command(client_runtime_, get_set_client(config_set_name),
+                                     messages::config_methods::add_shard, request);
+    const auto reply = co_await command.call_primary(client_runtime_.get_deadline_after(2s));
     if (reply.ok()) {
       registered_names_.insert(name);
       co_return {};

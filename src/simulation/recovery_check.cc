@@ -2,6 +2,7 @@
 
 #include <fmt/printf.h>
 
+#include "messages/catalog_command.h"
 #include "messages/config_methods.h"
 #include "shard/state/storage_keys.h"
 #include "simulation/index_workload.h"
@@ -93,9 +94,9 @@ Task<bool> RecoveryCheck::read_from_followers() {
 Task<bool> RecoveryCheck::finish_migrations() {
   messages::ConfigureBalancerRequest request;
   request.set_is_enabled(false);
-  const auto reply = co_await cluster_.get_set_client(config_set_name)
-                         .call_primary_idempotent(messages::config_methods::configure_balancer,
-                                                  request, runtime_.get_deadline_after(2s));
+  messages::CatalogCommand command(runtime_, cluster_.get_set_client(config_set_name),
+                                   messages::config_methods::configure_balancer, request);
+  const auto reply = co_await command.call_primary(runtime_.get_deadline_after(2s));
   co_return reply.ok() && reply->migrations().empty();
 }
 

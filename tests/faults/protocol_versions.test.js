@@ -44,11 +44,12 @@ test('a later release is accepted with the newest common version', async () => {
 
 for (const [oldest, newest, range] of [
   [1, 0, '1 to 1'],
+  [2, 2, '2 to 2'],
   [99, 100, '99 to 100'],
 ]) {
   test(`a release with versions ${range} is refused with both ranges`, async () => {
     const { kind, body } = await sendHello(oldest, newest);
     assert.equal(kind, frameKinds.refusal);
-    assert.match(`${body}`, new RegExp(`versions 2 to 3, but tester supports ${range}`));
+    assert.match(`${body}`, new RegExp(`versions 3 to 3, but tester supports ${range}`));
   });
 }

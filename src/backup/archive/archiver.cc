@@ -274,9 +274,8 @@ class Archiver {
         std::max(to_underlying(position) + 1, to_underlying(source.lost_history_end_time)));
     request.set_max_bytes(1);
     request.set_accepts_gap(true);
-    const Result<messages::ChangesReply> reply = co_await fetch_changes(source, request);
-    // A primary of protocol version 2 does not know accepts_gap.
-    if (!reply.ok() && reply.error().code != cause.code) co_return reply.error();
+    CO_ASSIGN_OR_RETURN(const messages::ChangesReply reply,
+                        co_await fetch_changes(source, request));
     if (cause.detail == messages::recovery_detail) {
       CO_RETURN_IF_ERROR(co_await run_in_background(
           runtime_, ThreadPool::read,
@@ -284,8 +283,7 @@ class Archiver {
             return mark_history_end(file_system, directory, position);
           }));
     }
-    source.move_to(std::max(HybridTime{request.after_time()},
-                            reply.ok() ? HybridTime{reply->gap_end_time()} : cluster_time_));
+    source.move_to(std::max(HybridTime{request.after_time()}, HybridTime{reply.gap_end_time()}));
     WAYBILL_LOG(runtime_, error, "archive_gap", "from={} to={}; take a new backup: {}",
                 format_time(position), format_time(source.position), cause.message);
     source.gap_end_time = source.position;

@@ -113,7 +113,7 @@ Result<CommandRecord> find_move_outcome(const Catalog& catalog, CommandRecord re
     *record.mutable_error() = messages::encode_write_error(
         {ErrorCode{migration->permanent_error_code()}, migration->abort_reason()});
   } else {
-    // Only a primary of protocol version 2 removes a migration whose outcome is not recorded.
+    // Only releases before 0.2.0 removed a migration whose outcome was not recorded.
     record.set_should_restart(migration == nullptr ||
                               migration->state() == MigrationRecord::ABORTED);
   }

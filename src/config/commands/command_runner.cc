@@ -40,19 +40,14 @@ struct CommandRunner::Attempt {
 
 Task<Status> CommandRunner::run_command(Command command) {
   // Later commands wait for a request that has a ticket, so only the first one probes.
-  if (!command.database.empty() && command.identity != nullptr && !command.identity->has_ticket())
+  if (!command.database.empty() && !command.identity.has_ticket())
     co_await probe_database_candidates(context_, command.database);
   CO_ASSIGN_OR_RETURN(const replication::Term term, context_.log.get_replica().check_primary());
   Attempt attempt{std::move(command)};
-  const messages::CommandIdentity* identity = attempt.command.identity;
-  if (identity != nullptr) attempt.ticket = identity->ticket();
+  attempt.ticket = attempt.command.identity.ticket();
   const bool is_own_ticket =
       attempt.ticket.term() == to_underlying(term) && attempt.ticket.sequence() <= last_sequence_;
   attempt.sequence = is_own_ticket ? attempt.ticket.sequence() : ++last_sequence_;
-  if (identity == nullptr) {
-    attempt.ticket.set_term(to_underlying(term));
-    attempt.ticket.set_sequence(attempt.sequence);
-  }
   co_await wait_for_earlier_tickets(attempt.sequence);
   const MonotonicTime deadline = context_.runtime.get_deadline_after(context_.options.request_wait);
   Status status = co_await context_.log.reach_goal(deadline, [&] { return plan_step(attempt); });
@@ -63,15 +58,15 @@ Task<Status> CommandRunner::run_command(Command command) {
   }
   if (!attempt.refusal) co_return attempt.outcome;
   attempt.refusal->set_found_key(attempt.command.found_key);
-  Error error = issue_ticket(identity, *attempt.refusal);
+  Error error = issue_ticket(*attempt.refusal);
   error.outcome_unknown = attempt.has_started && attempt.refusal->is_forgotten();
   co_return error;
 }
 
-Error CommandRunner::request_continuation(const messages::CommandIdentity* identity) {
+Error CommandRunner::request_continuation() {
   messages::CommandStatus status;
   status.set_is_continuation(true);
-  return issue_ticket(identity, std::move(status));
+  return issue_ticket(std::move(status));
 }
 
 Task<> CommandRunner::wait_for_earlier_tickets(std::uint64_t sequence) {
@@ -191,9 +186,7 @@ const messages::ShardRecord* CommandRunner::find_failing_shard(const Error& defe
 }
 
 bool CommandRunner::can_start(const Attempt& attempt) const {
-  const messages::CommandIdentity* identity = attempt.command.identity;
-  return attempt.ticket.term() == get_term() && attempt.ticket.sequence() == attempt.sequence &&
-         (identity == nullptr ? attempt.sequence >= first_valid_sequence_ : may_start(*identity));
+  return attempt.ticket.sequence() == attempt.sequence && may_start(attempt.command.identity);
 }
 
 bool CommandRunner::may_start(const messages::CommandIdentity& identity) const {
@@ -206,11 +199,8 @@ void CommandRunner::revoke_tickets_below(std::uint64_t sequence) {
   first_valid_sequence_ = std::max(first_valid_sequence_, sequence);
 }
 
-Error CommandRunner::issue_ticket(const messages::CommandIdentity* identity,
-                                  messages::CommandStatus status) {
+Error CommandRunner::issue_ticket(messages::CommandStatus status) {
   Error refusal = make_error(ErrorCode::timeout, "the command needs another request");
-  // Later commands would wait for a ticket that this sender never returns.
-  if (identity == nullptr) return refusal;
   status.mutable_next_ticket()->set_term(get_term());
   status.mutable_next_ticket()->set_sequence(++last_sequence_);
   status.set_issue_time_us(get_time_us());

@@ -19,8 +19,7 @@ class CommandRunner {
  public:
   // One request of a command.
   struct Command {
-    // Null if the sender has protocol version 2.
-    const messages::CommandIdentity* identity = nullptr;
+    const messages::CommandIdentity& identity;
     CommandKind kind = CommandKind::single_change;
     // See plan.h. It is not called after the change that starts the command.
     std::function<Plan()> planner;
@@ -41,7 +40,7 @@ class CommandRunner {
   bool may_start(const messages::CommandIdentity& identity) const;
 
   // Returns the error that makes the sender repeat its request as a continuation.
-  Error request_continuation(const messages::CommandIdentity* identity);
+  Error request_continuation();
 
  private:
   struct Attempt;
@@ -55,7 +54,7 @@ class CommandRunner {
   const messages::ShardRecord* find_failing_shard(const Error& deferral) const;
   bool can_start(const Attempt& attempt) const;
   void revoke_tickets_below(std::uint64_t sequence);
-  Error issue_ticket(const messages::CommandIdentity* identity, messages::CommandStatus status);
+  Error issue_ticket(messages::CommandStatus status);
   // Zero unless this member is the primary.
   std::uint64_t get_term() const;
   std::int64_t get_time_us() const;
@@ -69,10 +68,5 @@ class CommandRunner {
   std::map<std::uint64_t, MonotonicTime> expected_sequences_;
   std::multimap<std::uint64_t, Condition*> waiting_sequences_;
 };
-
-template <typename Request>
-const messages::CommandIdentity* find_identity(const Request& request) {
-  return request.has_identity() ? &request.identity() : nullptr;
-}
 
 }  // namespace waybill::config

@@ -105,9 +105,8 @@ void CommandService::add_planner(rpc::Server& server,
                                  CommandKind kind,
                                  Plan (*planner)(const Catalog&, const Request&)) {
   server.register_handler(method, [this, kind, planner](const Request& request) {
-    CommandRunner::Command command{find_identity(request), kind, [this, planner, &request] {
-                                     return planner(catalog_, request);
-                                   }};
+    CommandRunner::Command command{
+        request.identity(), kind, [this, planner, &request] { return planner(catalog_, request); }};
     if constexpr (std::is_same_v<Request, messages::EnableShardingRequest>)
       command.database = request.database();
     return admit_request(waiting_command_count_, acknowledge_command(std::move(command)));
@@ -157,7 +156,7 @@ CommandService::ChangeReply CommandService::change_referenced(const Request& req
                      catalog_.resolve_collection(request.collection()));
     return planner(*collection);
   };
-  return change_collection(request.collection().name(), {.identity = find_identity(request),
+  return change_collection(request.collection().name(), {.identity = request.identity(),
                                                          .kind = kind,
                                                          .planner = plan_referenced,
                                                          .found_key = std::move(found_key)});
@@ -166,16 +165,15 @@ CommandService::ChangeReply CommandService::change_referenced(const Request& req
 Task<Result<messages::ConfigAcknowledgement>> CommandService::drop_database(
     const messages::DropDatabaseRequest& request) {
   const messages::CommandIdentity& identity = request.identity();
-  IncarnationId last_incarnation{identity.is_enforced() ? std::numeric_limits<std::uint64_t>::max()
-                                                        : request.last_incarnation()};
-  if (identity.is_continuation()) last_incarnation = {};
+  const IncarnationId last_incarnation{
+      identity.is_continuation() ? 0 : std::numeric_limits<std::uint64_t>::max()};
   CommandRunner::Command command{
-      find_identity(request), CommandKind::database_drop,
+      request.identity(), CommandKind::database_drop,
       [&] { return plan_database_drop(catalog_, request.name(), last_incarnation); }};
   CO_RETURN_IF_ERROR(co_await commands_.run_command(std::move(command)));
   // The record's removal needs a ticket of its own, or a late request could undo enableSharding.
   if (!identity.is_continuation() && is_database_empty(catalog_, request.name())) {
-    co_return commands_.request_continuation(find_identity(request));
+    co_return commands_.request_continuation();
   }
   co_return messages::ConfigAcknowledgement();
 }
@@ -188,7 +186,7 @@ CommandService::ChangeReply CommandService::create_collection(
         request.origin());
   };
   return change_collection(request.name(),
-                           {.identity = find_identity(request),
+                           {.identity = request.identity(),
                             .kind = CommandKind::operation,
                             .planner = planner,
                             .database = messages::get_database_part(request.name())});
@@ -200,8 +198,8 @@ CommandService::ChangeReply CommandService::shard_collection(
   // request that has a ticket, so only the first one probes.
   const auto pattern =
       document::ShardKeyPattern::parse(document::DocumentView(request.shard_key()));
-  if (request.has_identity() && !request.identity().has_ticket() && pattern.ok() &&
-      pattern->has_hashed_prefix() && catalog_.find_collection(request.name()) == nullptr) {
+  if (!request.identity().has_ticket() && pattern.ok() && pattern->has_hashed_prefix() &&
+      catalog_.find_collection(request.name()) == nullptr) {
     CO_RETURN_IF_ERROR(context_.log.get_replica().check_primary());
     co_await probe_available_shards(context_);
   }
@@ -210,49 +208,28 @@ CommandService::ChangeReply CommandService::shard_collection(
         plan_sharding(catalog_, request, context_.runtime.generate_hybrid_time(), operation_id),
         request.origin());
   };
-  CommandRunner::Command command{find_identity(request), CommandKind::operation, planner};
+  CommandRunner::Command command{request.identity(), CommandKind::operation, planner};
   command.database = messages::get_database_part(request.name());
   co_return co_await change_collection(request.name(), std::move(command));
 }
 
 CommandService::ChangeReply CommandService::rename_collection(
     const messages::RenameCollectionRequest& request) {
-  if (request.has_identity() && !request.identity().has_ticket()) {
+  if (!request.identity().has_ticket()) {
     CO_RETURN_IF_ERROR(co_await check_owners_answer(request.collection()));
   }
   const auto planner = [this, &request]() -> Plan {
     // This command has not started, so another one has renamed a source that is missing.
-    if (request.identity().is_enforced()) {
-      RETURN_IF_ERROR(catalog_.resolve_collection(request.collection()));
-    }
+    RETURN_IF_ERROR(catalog_.resolve_collection(request.collection()));
     return plan_rename(catalog_, request);
   };
-  CommandRunner::Command command{find_identity(request), CommandKind::operation, planner};
+  CommandRunner::Command command{request.identity(), CommandKind::operation, planner};
   command.database = messages::get_database_part(request.target());
   co_return co_await change_collection(request.target(), std::move(command));
 }
 
 CommandService::ChangeReply CommandService::create_indexes(
     const messages::CreateIndexesRequest& request) {
-  const auto needs_upgrade = [](const routing::IndexDefinition& definition) {
-    const auto index =
-        query::IndexSpecification::parse(document::DocumentView(definition.specification()));
-    return index.ok() && query::has_reference_field(*index);
-  };
-  // A repeated request gets the outcome of the first.
-  if (!request.identity().has_ticket() && std::ranges::any_of(request.indexes(), needs_upgrade)) {
-    constexpr std::uint16_t first_protocol_version = 3;
-    replication::Replica& replica = context_.log.get_replica();
-    CO_RETURN_IF_ERROR(replica.check_primary());
-    const Status status = co_await context_.shards.check_protocol_version(replica.get_replica_set(),
-                                                                          first_protocol_version);
-    if (!status.ok()) {
-      co_return make_error(ErrorCode::cannot_create_index,
-                           "an index on a field of a DBRef needs protocol version {} on every "
-                           "member, but {}",
-                           first_protocol_version, status.error().message);
-    }
-  }
   std::uint64_t operation_id = 0;
   co_return co_await change_referenced(
       request, CommandKind::operation, [&](const Collection& collection) {
@@ -355,8 +332,7 @@ Task<Result<messages::RemoveShardReply>> CommandService::remove_shard(
     }
     return plan_shard_removal(catalog_, request.name(), reply);
   };
-  CommandRunner::Command command{find_identity(request), CommandKind::single_change, planner,
-                                 &reply};
+  CommandRunner::Command command{request.identity(), CommandKind::single_change, planner, &reply};
   CO_RETURN_IF_ERROR(co_await commands_.run_command(std::move(command)));
   if (reply.state() == messages::RemoveShardReply::COMPLETED)
     co_await context_.verifier.publish_shard_list();
@@ -365,7 +341,7 @@ Task<Result<messages::RemoveShardReply>> CommandService::remove_shard(
 
 Task<Result<messages::BalancerStatusReply>> CommandService::configure_balancer(
     const messages::ConfigureBalancerRequest& request) {
-  CommandRunner::Command command{find_identity(request), CommandKind::single_change,
+  CommandRunner::Command command{request.identity(), CommandKind::single_change,
                                  [&] { return plan_balancer_switch(catalog_, request); }};
   CO_RETURN_IF_ERROR(co_await commands_.run_command(std::move(command)));
   messages::BalancerStatusReply reply;

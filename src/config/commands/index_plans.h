@@ -67,8 +67,8 @@ messages::CollectionSummary summarize_collection(const Collection& collection);
 CatalogChange remove_violated_index(const Catalog& catalog, const Collection& collection,
                                     const Error& violation);
 
-// True from the start of the drop or change of a TTL index until its second round. A primary of
-// protocol version 2 ends the operation before that round, which abandons the change.
+// True from the start of the drop or change of a TTL index until its second round. Releases
+// before 0.2.0 could end the operation before that round, which abandoned the change.
 bool has_unapplied_index_change(const CollectionRecord& record);
 
 }  // namespace waybill::config

@@ -194,7 +194,7 @@ Task<Status> CollectionCoordinator::rekey_collection(const Step& step) {
 
 Task<Status> CollectionCoordinator::rename_collection(const Step& step) {
   const Collection& collection = *find_collection_at(step);
-  // Only a primary of protocol version 2 starts such a rename, whose last change cannot be logged.
+  // Only releases before 0.2.0 started such a rename, whose last change cannot be logged.
   if (!check_map_size(collection, collection.ranges.get_byte_count()).ok())
     co_return co_await abandon_rename(step);
   const std::string target = collection.record.rekeyed_metadata().name();
@@ -243,15 +243,7 @@ Task<Status> CollectionCoordinator::rename_on_owners(const Step& step) {
 }
 
 Task<Status> CollectionCoordinator::abandon_rename(const Step& step) {
-  for (const ShardId owner : find_collection_at(step)->get_table().get_owners()) {
-    while (true) {
-      const bool is_upgraded = co_await context_.shards.is_upgraded(owner);
-      if (is_upgraded) break;
-      co_await sleep_for(context_.runtime, context_.options.shard_call_timeout);
-    }
-  }
-  const bool is_reverted = co_await revert_rename(context_, step.collection);
-  if (!is_reverted) co_return make_error(ErrorCode::unavailable, "an owner is not upgraded");
+  co_await revert_rename(context_, step.collection);
   co_await finish_step(step, [](const Collection& source) {
     CatalogChange change;
     CollectionRecord& record = *edit_collection(source, change).mutable_record();

@@ -11,14 +11,14 @@ namespace {
 constexpr Duration failure_check_interval = 250ms;
 constexpr Duration max_failure_duration = 1s;
 
-Task<bool> send_former_name(const Context& context, const std::string& name, ShardId owner,
-                            std::uint64_t shard_version) {
+Task<> send_former_name(const Context& context, const std::string& name, ShardId owner,
+                        std::uint64_t shard_version) {
   messages::RenameIncarnationRequest request;
   *request.mutable_metadata() = context.catalog.collections.at(name).record.metadata();
   request.set_shard_version(shard_version);
-  const auto reply = co_await context.shards.call_until_answered(
-      owner, messages::shard_methods::rename_incarnation, request);
-  co_return reply.ok() && reply->is_upgraded();
+  const std::vector<ShardId> owners{owner};
+  co_await context.shards.call_each_until_answered(
+      owners, messages::shard_methods::rename_incarnation, request);
 }
 
 // Returns the new routing version.
@@ -35,29 +35,28 @@ Task<std::uint64_t> commit_postponement(const Context& context, const std::strin
 
 // A shard serves a router whose version is ahead of its own, so it must have the former name before
 // routers learn a version. They learn only one that is above their routing version.
-Task<bool> revert_owner(const Context& context, const std::string& name, ShardId owner,
-                        std::uint64_t version) {
+Task<Status> revert_owner(const Context& context, const std::string& name, ShardId owner,
+                          std::uint64_t version) {
   // Until it answers, a reset or a repair may give the owner the new name above the first version.
   for (const std::optional<ShardId> published : {std::optional<ShardId>(), std::optional(owner)}) {
-    const bool is_reverted = co_await send_former_name(context, name, owner, version);
-    if (!is_reverted) co_return false;
+    co_await send_former_name(context, name, owner, version);
     version = co_await commit_postponement(context, name, published);
   }
-  co_return co_await send_former_name(context, name, owner, version);
+  co_await send_former_name(context, name, owner, version);
+  co_return Status();
 }
 
 }  // namespace
 
-Task<bool> revert_rename(const Context& context, std::string name) {
+Task<> revert_rename(const Context& context, std::string name) {
   WAYBILL_LOG(context.runtime, warning, "rename_reverted", "collection={}", name);
   // A later primary must not take a reverted shard's version for the rename's.
   const std::uint64_t version = co_await commit_postponement(context, name, std::nullopt);
-  std::vector<Task<bool>> reversals;
+  std::vector<Task<Status>> reversals;
   for (const ShardId owner : context.catalog.collections.at(name).get_table().get_owners()) {
     reversals.push_back(revert_owner(context, name, owner, version));
   }
-  const std::vector<bool> results = co_await when_all(context.runtime, std::move(reversals));
-  co_return std::ranges::count(results, false) == 0;
+  co_await when_all(context.runtime, std::move(reversals));
 }
 
 Task<> wait_for_failing_shard(const Context& context, std::vector<ShardId> shards) {

@@ -292,10 +292,9 @@ Task<> SessionMarks::run_copies() {
     }
     const std::uint64_t shards_version = catalog.cluster.shards_version();
     const std::vector<ShardId> shards = catalog.get_available_shards();
-    // The next attempt may find a shard that is running and upgraded.
+    // The next attempt may find a shard that is running.
     const ShardId shard = shards[context_.runtime.generate_random() % shards.size()];
-    const bool is_upgraded = co_await context_.shards.is_upgraded(shard);
-    if (!is_upgraded || !context_.verifier.is_verified() || !(co_await copy_marks(shard)).ok()) {
+    if (!context_.verifier.is_verified() || !(co_await copy_marks(shard)).ok()) {
       co_await sleep_for(context_.runtime, context_.options.shard_call_timeout);
       continue;
     }
@@ -342,11 +341,9 @@ Task<Status> SessionMarks::copy_collection_marks(ShardId shard, std::span<const 
   messages::DropIncarnationRequest drop;
   drop.set_incarnation(request.incarnation());
   drop.set_former_name(marks.front().collection());
-  CO_ASSIGN_OR_RETURN(
-      const messages::Acknowledgement reply,
+  CO_RETURN_IF_ERROR(
       co_await context_.shards.call_shard(shard, shard_methods::drop_incarnation, drop));
-  if (reply.is_upgraded()) co_return Status();
-  co_return make_error(ErrorCode::unavailable, "the primary of shard {} is not upgraded", shard);
+  co_return Status();
 }
 
 Task<> SessionMarks::run_expiry() {

@@ -43,7 +43,7 @@ class SessionMarks {
       const messages::AbsentWriteRequest& request, MonotonicTime deadline);
 
   // Gives a shard the stored marks that no shard may hold: those that a removed or lost shard had,
-  // or that a primary of protocol version 2 has purged. A recovery of the catalog then finds them.
+  // or that a release before 0.2.0 purged. A recovery of the catalog then finds them.
   // Never returns.
   Task<> run_copies();
 

@@ -293,7 +293,6 @@ Task<> CatalogVerifier::run_shard_updates(ShardId shard) {
   Runtime& runtime = context_.runtime;
   const Catalog& catalog = context_.catalog;
   ShardState& state = shards_.at(shard);
-  // A shard of protocol version 2 ignores the version, and needs it again after its upgrade.
   MonotonicTime refresh_time;
   while (catalog.shards.contains(shard) && catalog.cluster.outdated_cause().empty()) {
     if (runtime.get_monotonic_time() >= refresh_time) {

@@ -112,7 +112,7 @@ TEST_F(RecoveryPlanTest, OnlyAnUnlistedShardWithoutRangesIsRemoved) {
     shards_[index].mutable_shard()->set_name(std::to_string(index));
     shards_[index].set_config_set_id(1);
   }
-  // Shards of protocol version 2 have logged no list.
+  // Releases before 0.2.0 logged no list.
   EXPECT_FALSE(is_removed_shard(shards_, shards_[2]));
   messages::ShardList& latest = *shards_[0].mutable_shard_list();
   latest.set_config_set_id(1);

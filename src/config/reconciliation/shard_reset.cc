@@ -233,7 +233,7 @@ Task<Result<ShardRecord>> reset_shard(const Context& context, CommandRunner& com
     return change;
   };
   CO_RETURN_IF_ERROR(
-      co_await commands.run_command({find_identity(request), CommandKind::single_change, planner}));
+      co_await commands.run_command({request.identity(), CommandKind::single_change, planner}));
   const messages::ClaimShardRequest claim = make_claim_request(context);
   CO_ASSIGN_OR_RETURN(const ReplicaSet replica_set,
                       co_await call_set(context, set, shard_methods::claim_shard, claim));

@@ -17,24 +17,6 @@ Task<Result<replication::MemberStatus>> ShardConnections::get_member_status(cons
                                   runtime_.get_deadline_after(options_.shard_call_timeout));
 }
 
-Task<Status> ShardConnections::check_protocol_version(replication::ReplicaSet config_set,
-                                                      std::uint16_t version) {
-  std::vector<replication::ReplicaSet> sets{std::move(config_set)};
-  for (const auto& [id, shard] : catalog_.shards) sets.push_back(messages::make_replica_set(shard));
-  for (const replication::ReplicaSet& set : sets) {
-    for (const replication::Member& member : set.members()) {
-      const rpc::Peer peer{member.name(), member.address(), set.id()};
-      if (client_.get_protocol_version(peer) >= version) continue;
-      // Opens the connection, whose handshake states the version.
-      const Result<replication::MemberStatus> status = co_await get_member_status(peer);
-      if (client_.get_protocol_version(peer) >= version) continue;
-      co_return make_error(ErrorCode::illegal_operation, "{} {}", member.name(),
-                           status.ok() ? "is not upgraded" : "does not answer");
-    }
-  }
-  co_return Status();
-}
-
 Task<Result<messages::ReachShardReply>> ShardConnections::reach_shard(
     const messages::ReachShardRequest& request) {
   messages::ReachShardReply reply;
@@ -69,12 +51,6 @@ Task<Result<replication::ReplicaSet>> ShardConnections::discover_replica_set(
   }
   co_return make_error(ErrorCode::operation_failed, "cannot reach a member of shard '{}'{}",
                        request.name(), failures);
-}
-
-Task<bool> ShardConnections::is_upgraded(ShardId shard) {
-  // Without marks, the request changes nothing.
-  const auto reply = co_await call_shard(shard, messages::shard_methods::inherit_marks, {});
-  co_return reply.ok() && reply->is_upgraded();
 }
 
 Result<ShardConnections::Connection> ShardConnections::get_connection(ShardId shard) {

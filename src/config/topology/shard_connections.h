@@ -97,9 +97,6 @@ class ShardConnections {
     co_return co_await call_until_answered(shard, method, request);
   }
 
-  // True if the primary of `shard` answers, and has protocol version 3.
-  Task<bool> is_upgraded(ShardId shard);
-
   // Runs call_until_answered for all `shards` in parallel.
   template <typename Request, typename Reply>
   Task<> call_each_until_answered(const std::vector<ShardId>& shards,
@@ -119,10 +116,6 @@ class ShardConnections {
 
   // `peer` must outlive the task.
   Task<Result<replication::MemberStatus>> get_member_status(const rpc::Peer& peer);
-
-  // Fails unless every member of the shards and of `config_set` is known to have `version` or
-  // later.
-  Task<Status> check_protocol_version(replication::ReplicaSet config_set, std::uint16_t version);
 
   Task<Result<messages::ReachShardReply>> reach_shard(const messages::ReachShardRequest& request);
   Task<Result<messages::NodeStatus>> get_node_status(const rpc::Peer& peer);

@@ -86,7 +86,7 @@ Task<Result<messages::ShardRecord>> answer_without_claim(const Context& context,
     return change;
   };
   messages::ShardRecord shard;
-  CommandRunner::Command command{&request.identity(), CommandKind::single_change, planner, &shard};
+  CommandRunner::Command command{request.identity(), CommandKind::single_change, planner, &shard};
   CO_RETURN_IF_ERROR(co_await commands.run_command(std::move(command)));
   co_return shard;
 }
@@ -132,9 +132,8 @@ Task<Result<messages::ShardRecord>> register_shard(const Context& context, Comma
   if (request.accepts_data_loss()) co_return co_await reset_shard(context, commands, request, set);
   const auto registered = catalog.resolve_shard(request.name());
   // A claim is final, and by the time of a late request the address may have another cluster's set.
-  if (!registered.ok() && request.has_identity() && !commands.may_start(request.identity()))
+  if (!registered.ok() && !commands.may_start(request.identity()))
     co_return co_await answer_without_claim(context, commands, request);
-  if (!request.has_identity()) CO_RETURN_IF_ERROR(require_no_later_removal(catalog, request));
   const messages::ClaimShardRequest claim =
       make_claim(context, registered.ok() ? *registered : nullptr);
   CO_ASSIGN_OR_RETURN(const ReplicaSet replica_set,
@@ -142,8 +141,7 @@ Task<Result<messages::ShardRecord>> register_shard(const Context& context, Comma
   if (claim.is_new()) CO_RETURN_IF_ERROR(co_await abort_forgotten_migration(context, set));
   messages::ShardRecord shard;
   const auto planner = [&] { return plan_addition(catalog, request, replica_set, shard); };
-  CommandRunner::Command command{find_identity(request), CommandKind::single_change, planner,
-                                 &shard};
+  CommandRunner::Command command{request.identity(), CommandKind::single_change, planner, &shard};
   CO_RETURN_IF_ERROR(co_await commands.run_command(std::move(command)));
   co_return shard;
 }

@@ -134,7 +134,7 @@ Status parse_group_key(ValueView key, const QueryContext& context,
                         "$group does not support inclusion-style expressions, such as '{}' in _id",
                         name);
     }
-    if (fields.count_fields() == 1 && !context.keeps_empty_group_key) {
+    if (fields.count_fields() == 1) {
       specification.empty_key_replacement = document::Builder().append_null(first_name).finish();
     }
   }

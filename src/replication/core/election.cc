@@ -57,11 +57,7 @@ Tally count_votes(const ReplicaSet& members, const std::string& candidate_name, 
   for (const auto& [name, vote] : votes) commit_index = std::max(commit_index, vote.commit_index());
   const auto lacks_committed_entry = [&](const std::string& name) {
     const VoteReply* grant = find_grant(name);
-    if (grant == nullptr) return false;
-    if (grant->has_last_index()) return grant->last_index() < commit_index;
-    // A voter of protocol version 2 knows no disk epoch if its disk is empty.
-    return get_disk_epoch(members, name) > 0 && grant->disk_epoch() == 0 &&
-           grant->candidate_disk_epoch() == 0;
+    return grant != nullptr && grant->last_index() < commit_index;
   };
   const auto is_outdated = [&](const auto& vote) {
     return lacks_committed_entry(vote.first) || is_lagging(vote.second, votes.at(candidate_name));

@@ -58,13 +58,5 @@ TEST_F(RecoveryTallyTest, VoterThatIsTwoSecondsBehindIsOutdated) {
   EXPECT_TRUE(get_tally().has_outdated_voter);
 }
 
-TEST_F(RecoveryTallyTest, VotersOfProtocolVersion2AreEmptyIfTheyKnowNoDiskEpoch) {
-  for (const char* name : {"b", "c"}) votes_[name].clear_last_index();
-  EXPECT_TRUE(get_tally().is_lossy);
-  for (const char* name : {"b", "c"}) votes_[name].set_candidate_disk_epoch(1);
-  EXPECT_FALSE(get_tally().is_lossy);
-  EXPECT_FALSE(get_tally().has_outdated_voter);
-}
-
 }  // namespace
 }  // namespace waybill::replication

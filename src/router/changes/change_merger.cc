@@ -207,7 +207,6 @@ bool ChangeMerger::is_start_lost(std::uint32_t source_id,
 }
 
 ResumeToken ChangeMerger::add_history(ResumeToken token) const {
-  if (token.time <= unreported_time_) return token;
   token.config_set_id = config_set_id_;
   for (const messages::Recovery& recovery : recoveries_) {
     if (messages::is_invalidated(recovery, token.time))
@@ -239,8 +238,6 @@ Status ChangeMerger::accept_reply(Services& services, Source& source, ChangesRep
   source.cursor.advance(reply);
   source.is_truncated = reply.is_truncated();
   recoveries_.insert(recoveries_.end(), reply.recoveries().begin(), reply.recoveries().end());
-  if (!reply.reports_recoveries())
-    unreported_time_ = std::max(unreported_time_, source.complete_time);
   latest_time_ = std::max(latest_time_, source.complete_time);
   for (Change& change : *reply.mutable_changes()) {
     const HybridTime time{change.time()};

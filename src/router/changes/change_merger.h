@@ -88,8 +88,6 @@ class ChangeMerger {
   HybridTime after_time_{};
   // Of all sources, since after_time_.
   std::vector<messages::Recovery> recoveries_;
-  // Up to this time, a member of protocol version 2 may have omitted a recovery.
-  HybridTime unreported_time_{};
   std::uint64_t config_set_id_ = 0;
   // The latest time that any source has reported, and that of any fetched change.
   HybridTime latest_time_{};

@@ -133,7 +133,7 @@ class ChangeStream final : public DocumentSource {
       }
       if (item->token < position_) continue;
       const bool is_new = item->token > position_;
-      // Only a router of protocol version 2 returns this token, and `invalidate` must follow it.
+      // Only releases before 0.2.0 returned this token, and `invalidate` must follow it.
       if (is_new && item->change.is_rename_target()) continue;
       is_invalidated_ = invalidates_stream(item->change);
       position_ = item->token;

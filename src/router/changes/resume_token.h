@@ -22,7 +22,7 @@ struct ResumeToken {
   static ResumeToken make_unconfirmed(HybridTime time) { return {time, no_source_id, 1}; }
   static Result<ResumeToken> parse(document::DocumentView token);
   // Returns {_data: <hexadecimal>, _history: <hexadecimal>}. `_data` sorts as the positions do.
-  // `_history` holds config_set_id and recovery_time, and routers of protocol version 2 ignore it.
+  // `_history` holds config_set_id and recovery_time.
   std::string to_document() const;
   // Every change up to this time precedes the position.
   HybridTime get_complete_time() const;

@@ -126,10 +126,8 @@ Task<Status> run_drop_database(Context& context) {
   if (database == "admin" || database == "config") {
     co_return make_error(ErrorCode::illegal_operation, "Cannot drop the {} database", database);
   }
-  CO_ASSIGN_OR_RETURN(const auto catalog, co_await list_collections(context, database));
   messages::DropDatabaseRequest request;
   request.set_name(std::string(database));
-  request.set_last_incarnation(catalog.last_incarnation());
   CO_RETURN_IF_ERROR(co_await call_config(context, methods::drop_database, request));
   co_return {};
 }

@@ -319,8 +319,7 @@ Task<Status> run_drop_indexes(Context& context) {
     messages::DropIndexesRequest request;
     *request.mutable_collection() = messages::make_reference(metadata);
     CO_RETURN_IF_ERROR(select_dropped_indexes(metadata, selector, request));
-    // Without tickets, an earlier request of this command may have dropped the index.
-    if (context.services.are_tickets_enforced) require_built_indexes(summary, request);
+    require_built_indexes(summary, request);
     Result<messages::CollectionChangeReply> reply =
         co_await call_config(context, methods::drop_indexes, request);
     if (!reply.ok() && reply.error().code == ErrorCode::stale_routing) continue;

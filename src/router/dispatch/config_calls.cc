@@ -7,9 +7,7 @@ namespace methods = messages::config_methods;
 Task<Status> run_catalog_command(Context& context, Task<Status> (*handler)(Context&)) {
   // A command without a change still revokes all earlier tickets.
   const messages::ConfigureBalancerRequest status_request;
-  CO_ASSIGN_OR_RETURN(const messages::BalancerStatusReply reply,
-                      co_await call_config(context, methods::configure_balancer, status_request));
-  context.services.are_tickets_enforced = reply.enforces_tickets();
+  CO_RETURN_IF_ERROR(co_await call_config(context, methods::configure_balancer, status_request));
   Status status = co_await handler(context);
   // The failed request may have followed one that changed the catalog, so no driver may repeat it.
   if (!status.ok() && is_internal_code(status.error().code)) status.error().outcome_unknown = true;

@@ -20,7 +20,7 @@ Task<Result<Reply>> call_config(Context& context, rpc::Method<Request, Reply> me
   auto call =
       messages::make_repeatable_call(services.runtime, services.config_client, method, request);
   constexpr bool is_command = messages::CommandRequest<Request>;
-  if constexpr (is_command) call.get_identity().set_is_enforced(services.are_tickets_enforced);
+  if constexpr (is_command) call.get_identity().set_is_enforced(true);
   MonotonicTime deadline = context.get_deadline();
   std::string cause;
   while (true) {

@@ -5,7 +5,7 @@
 namespace waybill::router {
 namespace {
 
-// bases = timestamp:u64 counter:u64 seconds:u32 [1:u8, if the ids are derived]     (little-endian)
+// bases = timestamp:u64 counter:u64 seconds:u32 (little-endian)
 constexpr std::size_t encoded_bytes = 20;
 
 bool is_empty_timestamp(const document::Field& field) {
@@ -45,7 +45,6 @@ std::uint64_t GeneratedValues::get_timestamp_base() {
 document::ObjectId GeneratedValues::get_object_id(std::size_t statement_index) {
   CHECK(statement_index < statement_count_, "statement_index={} statement_count={}",
         statement_index, statement_count_);
-  if (derives_ids_) return derive_object_id(statement_index);
   const ObjectIdBase& base = get_object_id_base();
   return document::make_object_id(base.seconds, base.counter + statement_index);
 }
@@ -61,26 +60,16 @@ bool GeneratedValues::replace_empty_timestamps(std::size_t statement_index, std:
   return is_changed;
 }
 
-document::ObjectId GeneratedValues::derive_object_id(std::size_t statement_index) const {
-  std::string seed = identity_.session;
-  append_little_endian(seed, identity_.transaction_number);
-  append_little_endian(seed, std::uint64_t{statement_index});
-  return document::make_object_id(static_cast<std::uint32_t>(compute_checksum(seed, 1)),
-                                  compute_checksum(seed));
-}
-
-std::string GeneratedValues::encode_bases(bool derives_ids) {
+std::string GeneratedValues::encode_bases() {
   std::string encoded;
   append_little_endian(encoded, get_timestamp_base());
   append_little_endian(encoded, get_object_id_base().counter);
   append_little_endian(encoded, get_object_id_base().seconds);
-  if (derives_ids) encoded.push_back('\x01');
   return encoded;
 }
 
 Status GeneratedValues::adopt_bases(std::string_view encoded) {
-  derives_ids_ = encoded.size() == encoded_bytes + 1;
-  if (encoded.size() != encoded_bytes && !derives_ids_) {
+  if (encoded.size() != encoded_bytes) {
     return make_error(ErrorCode::protocol_error,
                       "a shard recorded {} bytes for the generated values, expected {}",
                       encoded.size(), encoded_bytes);

@@ -15,18 +15,14 @@ namespace waybill::router {
 // it is the same in every attempt, and two routers that share the bases generate equal values.
 class GeneratedValues {
  public:
-  // `identity` must outlive this object.
-  GeneratedValues(Services& services, const WriteIdentity& identity, std::size_t statement_count)
-      : services_(services), identity_(identity), statement_count_(statement_count) {}
+  GeneratedValues(Services& services, std::size_t statement_count)
+      : services_(services), statement_count_(statement_count) {}
 
   document::ObjectId get_object_id(std::size_t statement_index);
   // Returns true if `document` has changed.
   bool replace_empty_timestamps(std::size_t statement_index, std::string& document);
 
-  // Returns the `_id` that commit b21c06d gave to the insert, which depends only on the identity.
-  document::ObjectId derive_object_id(std::size_t statement_index) const;
-  // With `derives_ids`, get_object_id returns those on each router that adopts the result.
-  std::string encode_bases(bool derives_ids);
+  std::string encode_bases();
   // Continues with the result of encode_bases on any router.
   Status adopt_bases(std::string_view encoded);
   bool has_adopted_bases() const { return has_adopted_bases_; }
@@ -42,12 +38,10 @@ class GeneratedValues {
   std::uint64_t get_timestamp_base();
 
   Services& services_;
-  const WriteIdentity& identity_;
   std::size_t statement_count_;
   std::optional<ObjectIdBase> object_id_base_;
   std::optional<std::uint64_t> timestamp_base_;
   bool has_adopted_bases_ = false;
-  bool derives_ids_ = false;
 };
 
 }  // namespace waybill::router

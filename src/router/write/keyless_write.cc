@@ -100,7 +100,7 @@ class KeylessAttempt {
   MonotonicTime start_time_;
   // Zero only looks for a record.
   std::uint64_t attempt_ = 0;
-  // The shard in whose queue the statement would wait. Shards at protocol version 2 keep none.
+  // The shard in whose queue the statement would wait.
   std::optional<ShardId> queue_shard_;
   bool is_contended_ = false;
   // The match with the lowest sort key so far.

@@ -116,10 +116,10 @@ InsertEncoding encode_insert(WriteCommand& command, std::size_t index,
 }
 
 void encode_base_proposal(WriteCommand& command, const document::ShardKeyPattern& pattern,
-                          bool derives_ids, messages::Statement& message) {
+                          messages::Statement& message) {
   message.set_index(max_statement_count);
   message.set_kind(messages::STATEMENT_KIND_RECORD_VALUE);
-  message.set_document(command.generated_values->encode_bases(derives_ids));
+  message.set_document(command.generated_values->encode_bases());
   // The key depends only on the session. Under a ranged `_id` it is in the range of new documents,
   // and under a hashed key the sessions spread over all shards.
   const document::ObjectId id = document::make_object_id(

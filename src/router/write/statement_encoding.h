@@ -35,6 +35,6 @@ InsertEncoding encode_insert(WriteCommand& command, std::size_t index,
 // Sets the statement that proposes this router's GeneratedValues for the command. Its result holds
 // those of the first router that proposed any.
 void encode_base_proposal(WriteCommand& command, const document::ShardKeyPattern& pattern,
-                          bool derives_ids, messages::Statement& message);
+                          messages::Statement& message);
 
 }  // namespace waybill::router

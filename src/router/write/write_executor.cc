@@ -11,7 +11,6 @@
 #include "router/dispatch/config_calls.h"
 #include "router/evaluation.h"
 #include "router/write/keyless_write.h"
-#include "router/write/legacy_insert.h"
 #include "router/write/multi_write.h"
 #include "router/write/statement_encoding.h"
 
@@ -391,12 +390,9 @@ Task<Status> WriteExecutor::run_alone(const CollectionView& view) {
 }
 
 Task<Status> WriteExecutor::agree_on_generated_values(const CollectionView& view) {
-  const std::optional<bool> derives_ids =
-      co_await detect_legacy_insert(context_, dispatcher_, view, command_);
-  if (!derives_ids) co_return {};
   messages::WriteRequest request;
   messages::Statement& message = *request.add_statements();
-  encode_base_proposal(command_, *view.pattern, *derives_ids, message);
+  encode_base_proposal(command_, *view.pattern, message);
   const ShardId shard = view.table->find_owner(message.key());
   fill_write_request(dispatcher_, *view.table, shard, command_, request);
   const Result<messages::WriteReply> reply = check_write_reply(
@@ -434,13 +430,11 @@ Task<Result<bool>> WriteExecutor::create_absent_collection() {
     messages::ReadInheritedMarksRequest request;
     request.set_name(context_.request.collection_name);
     request.set_session(command_.identity.session);
-    const Result<messages::ReadMarksReply> reply =
-        co_await call_config(context_, messages::config_methods::read_inherited_marks, request);
-    // A config primary at protocol version 2 requires an incarnation.
-    if (!reply.ok() && reply.error().code != ErrorCode::namespace_not_found)
-      co_return reply.error();
-    if (reply.ok() && !reply->marks().empty() &&
-        reply->marks(0).transaction_number() >= command_.identity.transaction_number) {
+    CO_ASSIGN_OR_RETURN(
+        const messages::ReadMarksReply reply,
+        co_await call_config(context_, messages::config_methods::read_inherited_marks, request));
+    if (!reply.marks().empty() &&
+        reply.marks(0).transaction_number() >= command_.identity.transaction_number) {
       co_return make_doubt_error();
     }
   }
@@ -555,7 +549,7 @@ Task<Status> execute_write(Context& context, WriteCommand& command,
   }
   command.identity =
       uses_pool ? context.services.sessions.acquire_identity() : make_driver_identity(context);
-  command.generated_values.emplace(context.services, command.identity, command.statements.size());
+  command.generated_values.emplace(context.services, command.statements.size());
   WriteExecutor executor(context, command);
   Status status = co_await executor.run_rounds();
   if (!uses_pool && !status.ok() && status.error().code == ErrorCode::query_plan_killed) {

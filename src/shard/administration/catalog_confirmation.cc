@@ -50,21 +50,12 @@ Task<Status> CatalogConfirmation::request_confirmation() {
     return context_.runtime.get_deadline_after(context_.options.migration_call_timeout);
   };
   config_.expect_set_id(context_.catalog.get_config_set_id());
-  messages::ListShardsRequest listing;
-  listing.set_is_linearizable(true);
-  listing.set_skips_verification(true);
-  CO_ASSIGN_OR_RETURN(const messages::ListShardsReply list,
-                      co_await config_.call_primary_idempotent(config_methods::list_shards, listing,
-                                                               get_deadline()));
-  // A primary of protocol version 2 cannot compare, and the shard serves as that release does.
-  if (list.confirms_shards()) {
-    const messages::ConfirmShardRequest request = make_request(context_);
-    CO_ASSIGN_OR_RETURN(const messages::ConfirmShardReply reply,
-                        co_await config_.call_primary_idempotent(config_methods::confirm_shard,
-                                                                 request, get_deadline()));
-    if (!reply.difference().empty())
-      co_return make_error(ErrorCode::shard_behind, "it lacks {}", reply.difference());
-  }
+  const messages::ConfirmShardRequest request = make_request(context_);
+  CO_ASSIGN_OR_RETURN(const messages::ConfirmShardReply reply,
+                      co_await config_.call_primary_idempotent(config_methods::confirm_shard,
+                                                               request, get_deadline()));
+  if (!reply.difference().empty())
+    co_return make_error(ErrorCode::shard_behind, "it lacks {}", reply.difference());
   Status status = co_await commit_confirmation(context_);
   if (!status.ok()) context_.catalog.set_unlogged_confirmation(0);
   co_return status;

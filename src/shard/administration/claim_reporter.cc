@@ -4,15 +4,12 @@
 
 #include "messages/config_methods.h"
 #include "messages/shard_record.h"
-#include "replication/methods.h"
 #include "shard/ownership/catalog.h"
 
 namespace waybill::shard {
 namespace {
 
 namespace config_methods = messages::config_methods;
-
-constexpr std::uint16_t first_protocol_version = 3;
 
 bool has_claim(const Catalog& catalog) {
   const std::uint64_t config_set_id = catalog.get_config_set_id();
@@ -26,16 +23,6 @@ Task<Duration> send_report(const LogContext& context, rpc::Client& client,
                            const rpc::Peer& member) {
   const MonotonicTime deadline =
       context.runtime.get_deadline_after(config_methods::claim_report_timeout);
-  if (client.get_protocol_version(member) < first_protocol_version) {
-    // Opens the connection, whose handshake states the version.
-    const auto status = co_await client.call(replication::get_status_method, member, {}, deadline);
-    if (client.get_protocol_version(member) < first_protocol_version) {
-      co_return status.ok() ? config_methods::claim_report_interval
-                            : config_methods::claim_report_retry_delay;
-    }
-  }
-  // A rebuild may have cleared the catalog during the handshake.
-  if (!has_claim(context.catalog)) co_return Duration();
   messages::ReportClaimRequest request;
   request.set_shard_name(client.get_identity().set_name);
   request.set_member_name(client.get_identity().member_name);

@@ -9,7 +9,6 @@
 namespace waybill::shard {
 namespace {
 
-// Protocol version 2 reads only the identifier, and stores the rest unchanged.
 void stage_config_record(WriteBatch& write_batch, std::uint64_t config_set_id,
                          const ConfigRecord& record) {
   std::string value;

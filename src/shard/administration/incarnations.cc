@@ -11,11 +11,6 @@ namespace {
 
 constexpr int max_former_name_count = 64;
 
-Status check_dropped(const Catalog& catalog, IncarnationId incarnation) {
-  if (catalog.is_dropped(incarnation)) return {};
-  return make_error(ErrorCode::shard_behind, "incarnation {} has no tombstone", incarnation);
-}
-
 // Lets the recovery of a lost config service find the marks of the writes under `name`.
 void add_former_name(CollectionRecord& record, const std::string& name) {
   auto& names = *record.mutable_former_names();
@@ -200,17 +195,6 @@ Task<Result<messages::ReadMarksReply>> read_marks(LogContext& context,
     reply.set_resume_key(std::string(split_key(high_water_mark_tag, reader.get_position()).suffix));
   }
   co_return reply;
-}
-
-Task<Status> purge_marks(LogContext& context, const messages::PurgeMarksRequest& request) {
-  const IncarnationId incarnation{request.incarnation()};
-  WriteBatch write_batch(context);
-  const WriteBatch::Step step = [&]() -> Status {
-    RETURN_IF_ERROR(check_dropped(context.catalog, incarnation));
-    write_batch.remove_range(make_incarnation_range(high_water_mark_tag, incarnation));
-    return {};
-  };
-  co_return co_await write_batch.commit_step(step);
 }
 
 }  // namespace waybill::shard

@@ -15,6 +15,5 @@ Task<Status> rename_incarnation(LogContext& context,
 Task<Status> drop_incarnation(LogContext& context, const messages::DropIncarnationRequest& request);
 Task<Result<messages::ReadMarksReply>> read_marks(LogContext& context,
                                                   const messages::ReadMarksRequest& request);
-Task<Status> purge_marks(LogContext& context, const messages::PurgeMarksRequest& request);
 
 }  // namespace waybill::shard

@@ -57,7 +57,7 @@ struct ScanPlan {
   document::Direction direction = document::Direction::ascending;
   // True if the scan yields the requested order, or if there is none.
   bool is_sorted = true;
-  // A descending scan in key order, which a member of protocol version 2 would plan as ascending.
+  // A descending scan in key order.
   bool is_reversed_after_equalities = false;
   // An equality on null also selects the key `undefined`, which an empty array has too. To give the
   // sort order, the plan's intervals and positions have only null, in their common `null_prefix`.

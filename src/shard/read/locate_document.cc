@@ -75,7 +75,7 @@ Task<Result<messages::LocateReply>> search_document(WriteCommand& command,
       return {};
     }
     if (request.attempt() == 0) {
-      reply.emplace().set_has_unbounded_writes(session.has_unbounded_writes());
+      reply.emplace();
       return {};
     }
     if (session.get_attempt() > request.attempt()) {

@@ -18,8 +18,7 @@ namespace {
 
 using document::DocumentView;
 
-// In ScanPosition.index_id: the plan has merged prefixes. A member of protocol version 2, which
-// would continue in another order, then finds no such index.
+// In ScanPosition.index_id: the plan has merged prefixes.
 constexpr std::uint64_t merge_flag = std::uint64_t{1} << 63;
 
 // Each result of $unwind adds to the work limit of its document.
@@ -60,18 +59,12 @@ struct Scan {
     return !DocumentView(request.sort()).empty() && cursor->get_plan().is_sorted;
   }
 
-  // A router of protocol version 2 uses no snapshot, so its scans would fail under ordinary load.
-  // They continue without the lost changes, as in its release.
-  bool ignores_error(const Error& error) const {
-    return !request.tracks_position() && error.code == ErrorCode::query_plan_killed;
-  }
-
   // True if the router can ask for another batch of an index that must be of the same state.
   bool needs_snapshot() const {
     const bool has_reached_limit =
         request.limit() > 0 && match_count >= request.limit() && cursor->get_plan().is_sorted;
-    return request.tracks_position() && request.snapshot_id() == 0 &&
-           cursor->get_plan().index != nullptr && !cursor->is_complete() && !has_reached_limit;
+    return request.snapshot_id() == 0 && cursor->get_plan().index != nullptr &&
+           !cursor->is_complete() && !has_reached_limit;
   }
 
   // Sets `cursor` and `output`.
@@ -83,7 +76,7 @@ struct Scan {
     if (request.has_position()) {
       plan_request.required_index_id = request.position().index_id() & ~merge_flag;
       plan_request.allows_merge = (request.position().index_id() & merge_flag) != 0;
-    } else if (request.tracks_position()) {
+    } else {
       plan_request.allows_reversal = true;
       plan_request.allows_merge = true;
     }
@@ -138,12 +131,7 @@ struct Scan {
         position.set_log_time(to_underlying(log_position.time));
         if (!scan_plan.merged_prefixes.empty())
           position.set_index_id(position.index_id() | merge_flag);
-        Status status = cursor->get_moved_documents().fill_position(position);
-        if (!status.ok() && !ignores_error(status.error())) return std::move(status).error();
-        if (!status.ok()) {
-          position.clear_visited_keys();
-          position.clear_unvisited_keys();
-        }
+        RETURN_IF_ERROR(cursor->get_moved_documents().fill_position(position));
       }
     }
     cursor->add_profile(reply.message);
@@ -288,12 +276,10 @@ Task<Status> read_batch(ReadContext& context, const std::shared_ptr<Scan>& scan,
     const HybridTime last_batch_time{position.log_time()};
     if (last_batch_time != HybridTime{} &&
         (last_batch_time < scan->log_position.time || !position.entry_changes().empty())) {
-      Status status = co_await find_moved_documents(context, scan, *snapshot);
-      if (!status.ok() && !scan->ignores_error(status.error())) co_return status;
+      CO_RETURN_IF_ERROR(co_await find_moved_documents(context, scan, *snapshot));
     }
   }
-  if (cursor.get_moved_documents().has_unvisited_keys() &&
-      (scan->request.tracks_position() || !scan->is_sorted_by_plan())) {
+  if (cursor.get_moved_documents().has_unvisited_keys()) {
     cursor.include_unvisited_documents(scan->is_sorted_by_plan());
   }
   const auto visit = [state = scan.get()](std::string_view key, std::string_view document) {
@@ -335,7 +321,6 @@ Task<Result<ScanOutput::Reply>> scan_documents(ReadContext& context,
       destroy_in_background(runtime, std::move(scan));
   };
   scan->query_context = messages::make_query_context(runtime, scan->request.let_variables());
-  scan->query_context.keeps_empty_group_key = !scan->request.tracks_position();
   scan->is_slow = scan->get_expression_bytes() >= context.options.large_document_bytes;
   const MonotonicTime deadline = context.ownership_check.get_deadline(scan->request.header());
   ReadAuthority authority(context.replica, scan->request.options(), deadline);

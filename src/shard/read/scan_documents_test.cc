@@ -65,7 +65,6 @@ class ScanSnapshotTest : public ShardFixture {
     request.set_sort(document::make_document("{'n': 1}"));
     request.set_max_documents(1);
     request.set_limit(limit);
-    request.set_tracks_position(true);
     request.set_snapshot_id(previous.snapshot_id());
     if (previous.has_next_position()) *request.mutable_position() = previous.next_position();
     return call_shard(0, messages::shard_methods::scan_documents, request);

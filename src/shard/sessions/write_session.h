@@ -30,9 +30,6 @@ class WriteSession {
   // False if the shard had no mark of the session.
   bool has_stored_mark() const { return has_stored_mark_; }
 
-  // True if the command has written here under a mark without key bounds, as of commit b21c06d.
-  bool has_unbounded_writes() const { return is_repeat_ && !mark_.has_bounds_key_version(); }
-
   // Returns the recorded result of a single-document statement, if there is one.
   Result<std::optional<messages::StatementResult>> find_result(std::uint32_t statement_index);
   // The statement targeted the keys in [min, max), or only the key `min` if `max` is empty.

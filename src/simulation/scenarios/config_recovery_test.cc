@@ -207,7 +207,7 @@ TEST_F(ChunkedRecoveryScenario, PartOfTheCatalogIsNeverUsed) {
       send_request(config_methods::get_routing, routing_request, "config").value().exists());
   // A first addShard waits for the reports of former shards.
   world_.run_for(3s);
-  const auto added = send_request(config_methods::add_shard, request.shards(0), "config");
+  const auto added = run_task(run_catalog_command(config_methods::add_shard, request.shards(0)));
   ASSERT_FALSE(added.ok());
   EXPECT_THAT(added.error().message, testing::HasSubstr("only a part of the catalog"));
   recover_and_check("shard2");

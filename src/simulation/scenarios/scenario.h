@@ -6,6 +6,7 @@
 #include <deque>
 #include <memory>
 
+#include "messages/catalog_command.h"
 #include "messages/config_methods.h"
 #include "messages/shard_methods.h"
 #include "replication/protocol.h"
@@ -113,6 +114,14 @@ class Scenario : public testing::Test {
                              const std::string& set_name) {
     return run_task(cluster_.get_set_client(set_name).call_primary_idempotent(
         method, request, cluster_.get_client_runtime().get_deadline_after(5s)));
+  }
+  // Unlike send_request, obtains the ticket that a catalog command needs.
+  template <typename Request, typename Reply>
+  Task<Result<Reply>> run_catalog_command(rpc::Method<Request, Reply> method, Request request) {
+    Runtime& runtime = cluster_.get_client_runtime();
+    messages::CatalogCommand command(runtime, cluster_.get_set_client("config"), method,
+                                     std::move(request));
+    co_return co_await command.call_primary(runtime.get_deadline_after(5s));
   }
   // Sends the rule's first request again, to the current primary of `set_name`.
   template <typename Request, typename Reply>

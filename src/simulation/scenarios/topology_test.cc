@@ -51,10 +51,10 @@ class TopologyScenario : public Scenario {
                                                    .direction = MessageDirection::reply,
                                                    .predicate = is_success},
                                                   MessageAction::delay, 1);
-    const auto delayed_addition = start_task(cluster_.get_set_client("config").call_primary(
-        config_methods::add_shard, request, cluster_.get_client_runtime().get_deadline_after(5s)));
+    const auto delayed_addition =
+        start_task(run_catalog_command(config_methods::add_shard, request));
     wait_for_match(claim_reply);
-    ASSERT_TRUE(send_request(config_methods::add_shard, request, "config").ok());
+    ASSERT_TRUE(run_task(run_catalog_command(config_methods::add_shard, request)).ok());
     remove_empty_shard(name);
     claim_reply.release();
 
