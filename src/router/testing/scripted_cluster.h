@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/cluster_version.h"
 #include "document/json.h"
 #include "document/key_encoding.h"
 #include "document/value.h"
