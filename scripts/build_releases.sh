@@ -1,9 +1,11 @@
 #!/usr/bin/env bash
-# Builds the released commits into build/peers/releases (or $WAYBILL_PEERS), for the upgrade tests.
+# Builds released commits into build/peers/releases (or $WAYBILL_PEERS), for the upgrade tests.
+# Usage: scripts/build_releases.sh [COMMIT...]     The default is the previous release.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-for commit in b21c06d 69cc460; do
+(($# > 0)) || set -- cb28899
+for commit in "$@"; do
   directory=${WAYBILL_PEERS:-$PWD/build/peers}/releases/$commit
   [[ -x $directory/waybill ]] && continue
   if ! git cat-file -e "$commit^{commit}"; then

@@ -25,8 +25,7 @@ BINARY_PATHS = {
     variable: Path(os.environ.get(variable, default)).resolve()
     for variable, default in {
         "WAYBILL": ROOT / "build/release/waybill",
-        "WAYBILL_OLD": PEERS_DIRECTORY / "releases/b21c06d/waybill",
-        "WAYBILL_PREVIOUS": PEERS_DIRECTORY / "releases/69cc460/waybill",
+        "WAYBILL_PREVIOUS": PEERS_DIRECTORY / "releases/cb28899/waybill",
     }.items()
 }
 PORTS_PER_JOB = 400
@@ -62,6 +61,7 @@ def run_script(arguments: list[str], base_port: int) -> tuple[int, str]:
     environment = {
         **os.environ,
         **{variable: str(path) for variable, path in BINARY_PATHS.items()},
+        "WAYBILL_PEERS": str(PEERS_DIRECTORY),
         "BASE_PORT": str(base_port),
         "PATH": os.pathsep.join([os.environ["PATH"], *peer_paths]),
         "PYTHONPATH": str(DIRECTORY / "support"),

@@ -9,16 +9,18 @@ Got: the dropped document exists again.
 --control does not lose the config service.
 """
 
-import os
 import sys
 import time
+import uuid
 
-from bson import Int64
+from bson import Binary, Int64
 from deployment import Deployment
-from harness import IS_CONTROL, WAYBILL, run_case, wait_until
+from harness import IS_CONTROL, run_case, wait_until
 from recovery_support import call_or_none, format_shard, reboot_set, remove_data, restart_router
+from saved_state import SavedDeployment
 
 IS_UPGRADE = "upgraded" in sys.argv
+SESSION_ID = {"id": Binary.from_uuid(uuid.UUID(int=1, version=4))}
 
 
 def remove_shard(deployment, client):
@@ -29,28 +31,35 @@ def remove_shard(deployment, client):
         member.stop()
 
 
-def upgrade_members(deployment):
-    deployment.binary = WAYBILL
-    for set_name, members in deployment.sets.items():
-        for member in members:
-            member.stop()
-            member.start()
-            deployment.wait_for_members(set_name)
+def send_insert(client):
+    session = client.start_session()
+    session._materialize()
+    session._server_session.session_id = SESSION_ID
+    command = {"insert": "parcels", "documents": [{"_id": "dropped"}], "txnNumber": Int64(1)}
+    return client.test.command(command, session=session)
+
+
+def insert_and_drop(deployment):
+    client = deployment.connect()
+    client.admin.command("enableSharding", "test", primaryShard=deployment.shard_names[-1])
+    assert send_insert(client)["n"] == 1
+    client.test.parcels.drop()
+    time.sleep(0.5)
 
 
 def case():
-    binary = os.environ["WAYBILL_PREVIOUS"] if IS_UPGRADE else WAYBILL
-    with Deployment(1 if IS_UPGRADE else 2, 1, binary=binary) as deployment:
+    with (
+        SavedDeployment("purged_marks", "69cc460", insert_and_drop)
+        if IS_UPGRADE
+        else Deployment(2, 1)
+    ) as deployment:
         client = deployment.connect()
-        client.admin.command("enableSharding", "test", primaryShard=deployment.shard_names[-1])
-        session = client.start_session()
-        command = {"insert": "parcels", "documents": [{"_id": "dropped"}], "txnNumber": Int64(1)}
-        assert client.test.command(command, session=session)["n"] == 1
-        client.test.parcels.drop()
-        time.sleep(0.5)
         if IS_UPGRADE:
-            upgrade_members(deployment)
+            deployment.start_nodes()
+            for set_name in deployment.sets:
+                deployment.wait_for_members(set_name)
         else:
+            insert_and_drop(deployment)
             remove_shard(deployment, client)
         time.sleep(3)
         if not IS_CONTROL:
@@ -60,7 +69,7 @@ def case():
         # The read absorbs the error of the connection that the restart closed.
         restart_router(deployment).admin.command("ping")
         client.test.parcels.find_one()
-        call_or_none("retry", lambda: client.test.command(command, session=session))
+        call_or_none("retry", lambda: send_insert(client))
         if documents := list(client.test.parcels.find()):
             return f"the retry was applied a second time: {documents}"
     return None

@@ -1,8 +1,7 @@
 """U1, B2, Q6: a document whose _id is a rounded decimal lies at the lower bound of a range, in data
 of b21c06d.
 
-The range from 0.1 is on shard1, and the _id is 0.1000000000000000055511151231257827. WAYBILL_OLD is
-the previous release.
+The range from 0.1 is on shard1, and the _id is 0.1000000000000000055511151231257827.
 Expected: after the upgrade the document is found by its _id, and that _id cannot be inserted again.
 Got: a scan returns it, but find by _id returns nothing, and an insert of the same _id succeeds, so
 two documents have it.
@@ -10,28 +9,35 @@ two documents have it.
 """
 
 import glob
-import os
 
 from bson import Decimal128
-from harness import IS_CONTROL, Cluster, run_case
+from harness import IS_CONTROL, run_case
 from pymongo.errors import DuplicateKeyError
+from saved_state import SavedCluster
 
 KEY = Decimal128("0.1000000000000000055511151231257827")
 
 
+def create_state(cluster):
+    client = cluster.connect()
+    client.admin.command("enableSharding", "test", primaryShard="shard0")
+    client.admin.command("shardCollection", "test.prices", key={"_id": 1})
+    bound = {"_id": 0.05 if IS_CONTROL else 0.1}
+    client.admin.command("split", "test.prices", middle=bound)
+    client.admin.command("moveChunk", "test.prices", find=bound, to="shard1")
+    client.test.prices.insert_one({"_id": KEY, "origin": "old"})
+    assert client.test.prices.find_one({"_id": KEY})
+
+
 def case():
-    with Cluster(2, 1, binary=os.environ["WAYBILL_OLD"], balancer_enabled="false") as cluster:
-        client = cluster.connect()
-        client.admin.command("enableSharding", "test", primaryShard="shard0")
-        client.admin.command("shardCollection", "test.prices", key={"_id": 1})
-        bound = {"_id": 0.05 if IS_CONTROL else 0.1}
-        client.admin.command("split", "test.prices", middle=bound)
-        client.admin.command("moveChunk", "test.prices", find=bound, to="shard1")
-        client.test.prices.insert_one({"_id": KEY, "origin": "old"})
-        assert client.test.prices.find_one({"_id": KEY})
-        cluster.run("stop")
-        cluster.binary = None
-        cluster.run("start")
+    with SavedCluster(
+        "id_at_range_bound" + ".control" * IS_CONTROL,
+        "b21c06d",
+        create_state,
+        2,
+        balancer_enabled="false",
+    ) as cluster:
+        cluster.start_nodes()
 
         prices = cluster.connect().test.prices
         assert len(list(prices.find())) == 1

@@ -1,7 +1,7 @@
 """A backup taken while a shard converts its keys after the upgrade holds a document twice, and
 cannot be restored.
 
-Steps: on the previous release (WAYBILL_OLD), insert documents whose _id is a rounded decimal.
+Steps: on b21c06d, insert documents whose _id is a rounded decimal.
 Upgrade, and start backups while the shard converts its keys.
 
 Expected (K1, K3): a backup that exits with 0 holds each document once and restores. A backup may
@@ -20,12 +20,13 @@ import subprocess
 import time
 
 import bson
-from harness import BASE_PORT, IS_CONTROL, WAYBILL, Cluster, run_case, run_waybill, wait_until
+from harness import BASE_PORT, IS_CONTROL, WAYBILL, run_case, run_waybill, wait_until
 from pymongo.errors import PyMongoError
+from saved_state import SavedCluster
 
-DOCUMENT_COUNT = int(os.environ.get("DOCUMENT_COUNT", "12000"))
+DOCUMENT_COUNT = 12000
 # Index entries make the conversion last several seconds.
-TAG_COUNT = 100
+TAG_COUNT = 8
 BACKUP_COUNT = 8
 
 
@@ -40,16 +41,17 @@ def is_serving(collection):
         return False
 
 
+def create_state(cluster):
+    cluster.connect().app.items.create_index("tags")
+    cluster.connect().app.items.insert_many(
+        {"_id": make_rounded_decimal(index), "number": index, "tags": list(range(TAG_COUNT))}
+        for index in range(DOCUMENT_COUNT)
+    )
+
+
 def case():
-    with Cluster(shard_count=1, router_count=1, binary=os.environ["WAYBILL_OLD"]) as cluster:
-        cluster.connect().app.items.create_index("tags")
-        cluster.connect().app.items.insert_many(
-            {"_id": make_rounded_decimal(index), "number": index, "tags": list(range(TAG_COUNT))}
-            for index in range(DOCUMENT_COUNT)
-        )
-        cluster.run("stop")
-        cluster.binary = None
-        cluster.run("start")
+    with SavedCluster("indexed_decimal_ids", "b21c06d", create_state, log_window_bytes="1MiB") as cluster:
+        cluster.start_nodes()
         items = cluster.connect().app.items
         if IS_CONTROL:
             wait_until(lambda: is_serving(items), "the end of the conversion")

@@ -1,7 +1,7 @@
 """After the upgrade, no backup of a collection with an index specification above 64 KiB can be
 restored.
 
-Steps: on the previous release (WAYBILL_OLD), create a partial index whose $in has 4,000 depot
+Steps: on b21c06d, create a partial index whose $in has 4,000 depot
 codes, and take a backup. Upgrade, take a second backup, and restore each to a new cluster.
 
 Expected: both restore whole (backup.md: "Backups of the previous release restore whole").
@@ -14,34 +14,30 @@ CHANGELOG.md names no such limit.
 
 import os
 
-from harness import BASE_PORT, IS_CONTROL, Cluster, run_case, run_waybill
+from archive_support import take_backup
+from harness import BASE_PORT, IS_CONTROL, run_case, run_waybill
 from pymongo import MongoClient
+from saved_state import SavedCluster
 
-OLD_BINARY = os.environ["WAYBILL_OLD"]
+
+def create_state(cluster):
+    client = cluster.connect()
+    depots = [f"depot-{index:05}" for index in range(400 if IS_CONTROL else 4000)]
+    client.app.items.create_index("weight", partialFilterExpression={"depot": {"$in": depots}})
+    for name in ("items", "orders"):
+        client.app[name].insert_one({"depot": depots[0], "weight": 1})
+    take_backup(cluster, "before-upgrade", cluster.binary)
 
 
 def case():
-    with Cluster(shard_count=1, router_count=1, binary=OLD_BINARY) as cluster:
-        client = cluster.connect()
-        depots = [f"depot-{index:05}" for index in range(400 if IS_CONTROL else 4000)]
-        client.app.items.create_index("weight", partialFilterExpression={"depot": {"$in": depots}})
-        for name in ("items", "orders"):
-            client.app[name].insert_one({"depot": depots[0], "weight": 1})
+    with SavedCluster(
+        "large_index_specification" + ".control" * IS_CONTROL, "b21c06d", create_state
+    ) as cluster:
+        cluster.start_nodes()
         backup_directories = [
-            os.path.join(cluster.root, name) for name in ("before-upgrade", "after-upgrade")
+            os.path.join(cluster.root, "before-upgrade"),
+            take_backup(cluster, "after-upgrade"),
         ]
-        run_waybill(
-            "backup",
-            "--directory",
-            cluster.directory,
-            "--output",
-            backup_directories[0],
-            binary=OLD_BINARY,
-        )
-        cluster.run("stop")
-        cluster.binary = None
-        cluster.run("start")
-        run_waybill("backup", "--directory", cluster.directory, "--output", backup_directories[1])
 
         failures = []
         for backup_directory in backup_directories:

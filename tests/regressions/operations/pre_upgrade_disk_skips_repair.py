@@ -13,10 +13,10 @@ import sys
 import time
 
 from archive_support import take_backup
-from deployment import Deployment
-from harness import IS_CONTROL, WAYBILL, run_case, run_waybill
+from harness import IS_CONTROL, run_case, run_waybill
 from pymongo.errors import DuplicateKeyError, PyMongoError
 from recovery_support import reboot_set, remove_data, restore_data, save_data
+from saved_state import SavedDeployment
 
 HAS_SURVIVOR = "--survivor" in sys.argv
 NAMES = ("donated", "received", "dropped", "indexed")
@@ -43,13 +43,20 @@ def change_catalog(client):
     client.app.indexed.create_index([("hub", 1), ("code", 1)], unique=True)
 
 
+def create_state(deployment):
+    create_collections(deployment.connect())
+    time.sleep(0.5)
+
+
 def upgrade_nodes(deployment):
-    deployment.binary = WAYBILL
+    old_members = [] if IS_CONTROL else deployment.sets["shard0"][: 1 if HAS_SURVIVOR else 3]
+    for member in old_members:
+        save_data(member)
     for node in deployment.nodes.values():
-        if node.is_running():
-            node.stop(signal.SIGTERM)
+        if not (HAS_SURVIVOR and node in old_members):
             node.start()
-            time.sleep(0.3)
+    for name in NAMES:
+        assert deployment.connect().app[name].count_documents({}) == 100
 
 
 def preserve_disks(deployment):
@@ -77,11 +84,9 @@ def check_collection(client, idle_client, name):
 
 def case():
     settings = {"balancer_enabled": False, "request_timeout_ms": 4000}
-    with Deployment(2, 2, binary=os.environ["WAYBILL_PREVIOUS"], **settings) as deployment:
-        create_collections(deployment.connect())
-        time.sleep(0.5)
-        if not IS_CONTROL:
-            preserve_disks(deployment)
+    with SavedDeployment(
+        "four_collections", "69cc460", create_state, 2, 2, **settings
+    ) as deployment:
         upgrade_nodes(deployment)
         backup_directory = take_backup(deployment)
         if IS_CONTROL:

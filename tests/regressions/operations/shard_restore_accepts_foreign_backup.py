@@ -8,63 +8,44 @@ With --old-backup, b21c06d takes the backups, before the other cluster is create
 """
 
 import os
-import signal
+import shutil
 import sys
 import tempfile
 
-from deployment import Deployment
-from harness import IS_CONTROL, WAYBILL, run_case, run_waybill
+from archive_support import take_backup
+from harness import IS_CONTROL, run_case, run_waybill
 from recovery_support import reboot_set, remove_data
+from saved_state import SavedDeployment
 
-FIRST_BINARY = WAYBILL if IS_CONTROL else os.environ["WAYBILL_OLD"]
-
-
-class OldDeployment(Deployment):
-    def run(self, action, *arguments, **options):
-        return super().run(action, *arguments, binary=self.binary, **options)
+COMMIT = None if IS_CONTROL else "b21c06d"
 
 
-def insert_parcels(deployment, origin):
-    with deployment.connect() as client:
-        client.app.parcels.insert_many({"_id": key, "origin": origin} for key in range(10))
+def open_cluster(origin, name):
+    """Returns a deployment whose parcels have `origin`. All deployments use the same ports."""
 
+    def create_state(deployment):
+        with deployment.connect() as client:
+            client.app.parcels.insert_many({"_id": key, "origin": origin} for key in range(10))
+        take_backup(deployment, binary=deployment.binary)
 
-def restart_nodes(deployment, binary):
-    stop_nodes(deployment)
-    deployment.binary = binary
-    for node in deployment.nodes.values():
-        node.start()
-    assert deployment.connect().app.parcels.count_documents({}) == 10
-
-
-def stop_nodes(deployment):
-    for node in deployment.nodes.values():
-        node.stop(signal.SIGTERM)
+    return SavedDeployment(f"foreign_backup.{name}", COMMIT, create_state)
 
 
 def upgrade_and_back_up(deployment, backup_directory):
-    restart_nodes(deployment, FIRST_BINARY if "--old-backup" in sys.argv else WAYBILL)
-    arguments = [*deployment.target_arguments, "--output", backup_directory]
-    run_waybill("backup", *arguments, binary=deployment.binary)
+    deployment.start_nodes()
+    assert deployment.connect().app.parcels.count_documents({}) == 10
+    name = "backup" if "--old-backup" in sys.argv else take_backup(deployment, "new-backup")
+    shutil.copytree(os.path.join(deployment.root, name), backup_directory)
 
 
 def case():
-    is_late = "--late-backup" in sys.argv
-    with tempfile.TemporaryDirectory() as root, OldDeployment(binary=FIRST_BINARY) as staging:
-        insert_parcels(staging, "staging")
-        if not is_late:
+    # The fixtures were created in the order staging, production, late_staging.
+    staging_name = "late_staging" if "--late-backup" in sys.argv else "staging"
+    with tempfile.TemporaryDirectory() as root:
+        with open_cluster("staging", staging_name) as staging:
             upgrade_and_back_up(staging, f"{root}/staging")
-        # Both clusters use the same ports.
-        stop_nodes(staging)
-        with OldDeployment(binary=FIRST_BINARY) as production:
-            insert_parcels(production, "production")
+        with open_cluster("production", "production") as production:
             upgrade_and_back_up(production, f"{root}/production")
-            if is_late:
-                stop_nodes(production)
-                upgrade_and_back_up(staging, f"{root}/staging")
-                stop_nodes(staging)
-            if is_late or production.binary != WAYBILL:
-                restart_nodes(production, WAYBILL)
             reboot_set(production, "shard0", remove_data)
             production.run("reset-shard", "--yes", "shard0")
             exit_statuses = {}

@@ -8,24 +8,31 @@ Expected: that backup refills the collection, or the command fails.
 
 import os
 
-from deployment import Deployment
-from harness import IS_CONTROL, WAYBILL, run_case, run_waybill
+from archive_support import take_backup
+from harness import IS_CONTROL, run_case, run_waybill
 from recovery_support import reboot_set, remove_data
+from saved_state import SavedDeployment
 
 DOCUMENT_COUNT = 100
-FIRST_BINARY = WAYBILL if IS_CONTROL else os.environ["WAYBILL_PREVIOUS"]
+
+
+def create_state(deployment):
+    parcels = deployment.connect().app.parcels
+    parcels.insert_many({"_id": key} for key in range(DOCUMENT_COUNT))
+    directory = take_backup(deployment, binary=deployment.binary)
+    parcels.drop()
+    arguments = ["restore", *deployment.target_arguments, "--input", directory]
+    run_waybill(*arguments, "--collection", "app.parcels", binary=deployment.binary)
 
 
 def case():
-    with Deployment(1, 1) as deployment:
+    commit = None if IS_CONTROL else "69cc460"
+    with SavedDeployment("restored_collection", commit, create_state) as deployment:
+        deployment.start_nodes()
         parcels = deployment.connect().app.parcels
-        parcels.insert_many({"_id": key} for key in range(DOCUMENT_COUNT))
+        assert parcels.count_documents({}) == DOCUMENT_COUNT
         directory = os.path.join(deployment.root, "backup")
-        target = deployment.target_arguments
-        run_waybill("backup", *target, "--output", directory, binary=FIRST_BINARY)
-        parcels.drop()
-        arguments = ["restore", *target, "--input", directory]
-        run_waybill(*arguments, "--collection", "app.parcels", binary=FIRST_BINARY)
+        arguments = ["restore", *deployment.target_arguments, "--input", directory]
         reboot_set(deployment, "shard0", remove_data)
         deployment.run("reset-shard", "--yes", "shard0")
         result = run_waybill(*arguments, "--shard", "shard0", check=False)

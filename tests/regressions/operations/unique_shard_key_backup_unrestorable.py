@@ -11,49 +11,53 @@ Got: backup and --verify-only exit with 0. The restore fails with E11000, becaus
 documents under a full unique index that the source never had. Later collections and the users are
 not restored, and no option helps.
 
---control shards without unique: true. --previous takes the backup on WAYBILL_PREVIOUS, which stores
+--control shards without unique: true. --previous takes the backup on 69cc460, which stores
 the duplicates.
 """
 
 import os
 import sys
 
-from harness import BASE_PORT, IS_CONTROL, Cluster, run_case, run_waybill
+from archive_support import take_backup
+from harness import BASE_PORT, IS_CONTROL, run_case, run_waybill
 from pymongo import MongoClient
 from pymongo.errors import PyMongoError
+from saved_state import SavedCluster
 
-SOURCE_BINARY = os.environ["WAYBILL_PREVIOUS"] if "--previous" in sys.argv else None
+COMMIT = "69cc460" if "--previous" in sys.argv else None
+
+
+def create_state(cluster):
+    client = cluster.connect()
+    items = client.app.items
+    items.create_index(
+        "tracking", unique=True, name="open_tracking", partialFilterExpression={"is_open": True}
+    )
+    try:
+        client.admin.command(
+            "shardCollection", "app.items", key={"tracking": 1}, unique=not IS_CONTROL
+        )
+        items.insert_many(
+            [
+                {"_id": 1, "tracking": "A", "is_open": False},
+                {"_id": 2, "tracking": "A", "is_open": True},
+            ]
+        )
+    except PyMongoError as error:
+        print(f"refused: {error}")
+        assert COMMIT is None
+        return
+    take_backup(cluster, binary=cluster.binary)
 
 
 def case():
-    with Cluster(shard_count=1, router_count=1, binary=SOURCE_BINARY) as cluster:
-        client = cluster.connect()
-        items = client.app.items
-        items.create_index(
-            "tracking", unique=True, name="open_tracking", partialFilterExpression={"is_open": True}
-        )
-        try:
-            client.admin.command(
-                "shardCollection", "app.items", key={"tracking": 1}, unique=not IS_CONTROL
-            )
-            items.insert_many(
-                [
-                    {"_id": 1, "tracking": "A", "is_open": False},
-                    {"_id": 2, "tracking": "A", "is_open": True},
-                ]
-            )
-        except PyMongoError as error:
-            print(f"refused: {error}")
-            return None
+    name = "partial_unique_shard_key" + ".control" * IS_CONTROL
+    with SavedCluster(name, COMMIT, create_state) as cluster:
         backup_directory = os.path.join(cluster.root, "backup")
-        run_waybill(
-            "backup",
-            "--directory",
-            cluster.directory,
-            "--output",
-            backup_directory,
-            binary=SOURCE_BINARY,
-        )
+        if not os.path.exists(backup_directory):
+            return None
+        cluster.start_nodes()
+        items = cluster.connect().app.items
         run_waybill("restore", "--input", backup_directory, "--verify-only")
         new_directory = os.path.join(cluster.root, "restored")
         try:

@@ -1,4 +1,4 @@
-"""A backup holds a document twice while the upgrade from b21c06d (WAYBILL_OLD) moves converted keys
+"""A backup holds a document twice while the upgrade from b21c06d moves converted keys
 to another shard.
 
 Every document's shard key is a rounded decimal at the bound between two shards.
@@ -12,7 +12,8 @@ import subprocess
 import time
 
 import bson
-from harness import IS_CONTROL, WAYBILL, Cluster, run_case
+from harness import IS_CONTROL, WAYBILL, run_case
+from saved_state import SavedCluster
 
 PRICE = bson.Decimal128("0.1000000000000000055511151231257827")
 DOCUMENT_COUNT = 4000
@@ -27,19 +28,20 @@ def read_ids(directory):
     return sorted(ids)
 
 
+def create_state(cluster):
+    client = cluster.connect()
+    client.admin.command("enableSharding", "test", primaryShard="shard0")
+    client.admin.command("shardCollection", "test.prices", key={"price": 1})
+    client.admin.command("split", "test.prices", middle={"price": 0.1})
+    client.admin.command("moveChunk", "test.prices", find={"price": 0.1}, to="shard1")
+    client.test.prices.insert_many({"_id": key, "price": PRICE} for key in range(DOCUMENT_COUNT))
+
+
 def case():
-    with Cluster(2, 1, binary=os.environ["WAYBILL_OLD"], balancer_enabled="false") as cluster:
-        client = cluster.connect()
-        client.admin.command("enableSharding", "test", primaryShard="shard0")
-        client.admin.command("shardCollection", "test.prices", key={"price": 1})
-        client.admin.command("split", "test.prices", middle={"price": 0.1})
-        client.admin.command("moveChunk", "test.prices", find={"price": 0.1}, to="shard1")
-        client.test.prices.insert_many(
-            {"_id": key, "price": PRICE} for key in range(DOCUMENT_COUNT)
-        )
-        cluster.run("stop")
-        cluster.binary = None
-        cluster.run("start")
+    with SavedCluster(
+        "keys_at_range_bound", "b21c06d", create_state, 2, balancer_enabled="false"
+    ) as cluster:
+        cluster.start_nodes()
         if IS_CONTROL:
             cluster.connect().test.prices.find_one(max_time_ms=120_000)
         backups = {}

@@ -1,6 +1,6 @@
 """The conversion of one key makes the retry of a write to other documents fail with code 217 (W4).
 
-On b21c06d (WAYBILL_OLD), one retryable update changes a document on each of two shards. Neither
+On b21c06d, one retryable update changes a document on each of two shards. Neither
 has a decimal key. A third document's key crosses the range bound when the upgrade converts it.
 
 Expected: the retry after the upgrade gets the first reply, as with commit 69cc460.
@@ -8,14 +8,14 @@ Got: code 217, although both shards have the retry records.
 --control uses a decimal that is no double's rounding.
 """
 
-import os
 import uuid
 
 from bson import Binary, Decimal128, Int64
-from harness import IS_CONTROL, Cluster, run_case
+from harness import IS_CONTROL, run_case
+from saved_state import SavedCluster
 
 KEY = Decimal128("0.11" if IS_CONTROL else "0.1000000000000000055511151231257827")
-SESSION_ID = {"id": Binary.from_uuid(uuid.uuid4())}
+SESSION_ID = {"id": Binary.from_uuid(uuid.UUID(int=1, version=4))}
 
 
 def send_update(client):
@@ -27,18 +27,25 @@ def send_update(client):
     return client.test.command(command, session=session, check=False)
 
 
+def create_state(cluster):
+    client = cluster.connect()
+    client.admin.command("enableSharding", "test", primaryShard="shard0")
+    client.admin.command("shardCollection", "test.prices", key={"_id": 1})
+    client.admin.command("split", "test.prices", middle={"_id": 0.1})
+    client.admin.command("moveChunk", "test.prices", find={"_id": 0.1}, to="shard1")
+    client.test.prices.insert_many({"_id": key, "count": 0} for key in (-5, KEY, 5))
+    assert send_update(client)["n"] == 2
+
+
 def case():
-    with Cluster(2, 1, binary=os.environ["WAYBILL_OLD"], balancer_enabled="false") as cluster:
-        client = cluster.connect()
-        client.admin.command("enableSharding", "test", primaryShard="shard0")
-        client.admin.command("shardCollection", "test.prices", key={"_id": 1})
-        client.admin.command("split", "test.prices", middle={"_id": 0.1})
-        client.admin.command("moveChunk", "test.prices", find={"_id": 0.1}, to="shard1")
-        client.test.prices.insert_many({"_id": key, "count": 0} for key in (-5, KEY, 5))
-        assert send_update(client)["n"] == 2
-        cluster.run("stop")
-        cluster.binary = None
-        cluster.run("start")
+    with SavedCluster(
+        "retry_of_other_keys" + ".control" * IS_CONTROL,
+        "b21c06d",
+        create_state,
+        2,
+        balancer_enabled="false",
+    ) as cluster:
+        cluster.start_nodes()
         reply = send_update(cluster.connect())
         if reply.get("n") != 2 or "writeErrors" in reply:
             return f"the retry got {str(reply)[:300]}"

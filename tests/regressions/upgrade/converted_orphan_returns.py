@@ -1,4 +1,4 @@
-"""A deleted document returns because the upgrade from b21c06d (WAYBILL_OLD) moved its orphaned copy
+"""A deleted document returns because the upgrade from b21c06d moved its orphaned copy
 out of the range that awaited deletion.
 
 The cluster is stopped for the upgrade during a move of the range from 0.1, so the move is aborted.
@@ -9,13 +9,13 @@ Expected (B4, M1, M3): the document stays deleted. Got: it is found again.
 --control uses the _id 0.1 itself.
 """
 
-import os
 import threading
 import time
 
 from bson import Decimal128
-from harness import IS_CONTROL, Cluster, run_case, wait_until
+from harness import IS_CONTROL, run_case, wait_until
 from pymongo.errors import PyMongoError
+from saved_state import SavedCluster
 
 KEY = 0.1 if IS_CONTROL else Decimal128("0.1000000000000000055511151231257827")
 FILLER_COUNT = 1000
@@ -29,22 +29,25 @@ def move_range(client, key):
         return None
 
 
+def create_state(cluster):
+    client = cluster.connect(serverSelectionTimeoutMS=1000)
+    client.admin.command("enableSharding", "test", primaryShard="shard0")
+    client.admin.command("shardCollection", "test.prices", key={"_id": 1})
+    client.admin.command("split", "test.prices", middle={"_id": 0.1})
+    client.test.prices.insert_one({"_id": KEY})
+    client.test.prices.insert_many(
+        {"_id": key + 1, "padding": bytes(30_000)} for key in range(FILLER_COUNT)
+    )
+    threading.Thread(target=move_range, args=(client, 1), daemon=True).start()
+    time.sleep(2)
+
+
 def case():
     settings = {"balancer_enabled": "false", "migration_bytes_per_second": "1MiB"}
-    with Cluster(2, 1, binary=os.environ["WAYBILL_OLD"], **settings) as cluster:
-        client = cluster.connect(serverSelectionTimeoutMS=1000)
-        client.admin.command("enableSharding", "test", primaryShard="shard0")
-        client.admin.command("shardCollection", "test.prices", key={"_id": 1})
-        client.admin.command("split", "test.prices", middle={"_id": 0.1})
-        client.test.prices.insert_one({"_id": KEY})
-        client.test.prices.insert_many(
-            {"_id": key + 1, "padding": os.urandom(30_000)} for key in range(FILLER_COUNT)
-        )
-        threading.Thread(target=move_range, args=(client, 1), daemon=True).start()
-        time.sleep(2)
-        cluster.run("stop")
-        cluster.binary = None
-        cluster.run("start")
+    with SavedCluster(
+        "interrupted_move" + ".control" * IS_CONTROL, "b21c06d", create_state, 2, **settings
+    ) as cluster:
+        cluster.start_nodes()
 
         client = cluster.connect()
         prices = client.test.prices

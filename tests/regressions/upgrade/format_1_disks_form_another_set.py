@@ -6,38 +6,32 @@ disks and starts on the copies. Expected: it serves, as on old disks of any late
 --control takes the copies after the upgrade.
 """
 
-import os
-import signal
 import time
 
-from deployment import Deployment
-from harness import IS_CONTROL, WAYBILL, run_case
+from harness import IS_CONTROL, run_case
 from recovery_support import call_or_none, reboot_set, restore_data, save_data
+from saved_state import SavedDeployment
 
 
-class VersionedDeployment(Deployment):
-    def run(self, action, *arguments, **options):
-        return super().run(action, *arguments, binary=self.binary, **options)
+def create_state(deployment):
+    deployment.connect().app.parcels.insert_one({"_id": 1})
 
 
 def restart_cluster(deployment, saves_data):
-    for node in deployment.nodes.values():
-        node.stop(signal.SIGTERM)
+    deployment.stop_nodes()
     if saves_data:
         for member in deployment.sets["shard0"]:
             save_data(member)
-    deployment.binary = WAYBILL
-    for node in deployment.nodes.values():
-        node.start()
+    deployment.start_nodes()
     deployment.wait_for_members("shard0")
     assert deployment.connect().app.parcels.find_one()
     time.sleep(1)
 
 
 def case():
-    binary = os.environ["WAYBILL_OLD"]
-    with VersionedDeployment(1, 1, binary=binary, request_timeout_ms=4000) as deployment:
-        deployment.connect().app.parcels.insert_one({"_id": 1})
+    with SavedDeployment(
+        "one_document", "b21c06d", create_state, request_timeout_ms=4000
+    ) as deployment:
         restart_cluster(deployment, saves_data=not IS_CONTROL)
         if IS_CONTROL:
             restart_cluster(deployment, saves_data=True)

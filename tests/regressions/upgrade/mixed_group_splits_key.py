@@ -1,8 +1,8 @@
-"""During an upgrade from 69cc460, $group by a document of one field splits one group in two (Q1).
+"""During an upgrade, $group by a document of one field splits one group in two (Q1).
 
 Usage: mixed_group_splits_key.py [--control]
 
-No document has the field. The router runs 69cc460, and one of two shards is upgraded.
+No document has the field. The router runs the previous release, and one of two shards is upgraded.
 Expected: one group with every document, as either release gives. Got: {} and {hub: null}, each with
 a part of the count. The control upgrades both shards.
 """

@@ -1,15 +1,14 @@
-"""Scans and indexes during and after a rolling upgrade from 69cc460.
+"""Scans and indexes during and after a rolling upgrade from the previous release.
 
 Expected: a cursor whose member stops continues on a member of either release, in order and with
-each document once. An index on `owner.$id` is refused until every member is upgraded. Under a
-hashed `_id`, createIndexes builds the order of `_id`, which members of both releases maintain.
+each document once. An index on `owner.$id` can be built at any time. Under a
+hashed `_id`, members of both releases maintain the order of `_id`.
 """
 
 import os
 import signal
 
 from harness import WAYBILL, Cluster, run_case, wait_until
-from pymongo.errors import OperationFailure
 
 DOCUMENT_COUNT = 300
 ALL_IDS = list(range(DOCUMENT_COUNT))
@@ -62,11 +61,7 @@ def check_upgrade():
         cluster.binary = WAYBILL
         database = cluster.connect().test
 
-        try:
-            database.parts.create_index("owner.$id")
-            return "an index on owner.$id was built beside members of 69cc460"
-        except OperationFailure as error:
-            assert "is not upgraded" in str(error), error
+        database.parts.create_index("owner.$id")
         database.hashed.create_index("_id")
 
         cursors = []
@@ -79,14 +74,13 @@ def check_upgrade():
         restart_node(cluster, "shard0-0", WAYBILL)
         for ids, cursor in cursors:
             if ids + [document["_id"] for document in cursor] != ALL_IDS[::-1]:
-                return "a scan that a member of 69cc460 continued has other results"
+                return "a scan that an old member continued has other results"
         database.hashed.insert_many({"_id": key} for key in ALL_IDS[1::2])
 
         for name in old_names:
             cluster.wait_for_members("shard0")
             restart_node(cluster, name, WAYBILL)
         cluster.wait_for_members("shard0")
-        database.parts.create_index("owner.$id")
         if [document["_id"] for document in database.hashed.find().sort("_id")] != ALL_IDS:
             return "the order of _id lacks documents"
         if count_examined_documents(database) > 20:

@@ -1,4 +1,4 @@
-"""R16: in a set that mixes 69cc460 and this release, a replace-member that a primary of 69cc460
+"""R16: in a set that mixes two releases, a replace-member that a primary of the previous one
 completed fails when it is repeated. --control runs this release on every member.
 """
 

@@ -1,4 +1,4 @@
-"""Upgrades a cluster of commit 69cc460 one node at a time, under writes and catalog commands.
+"""Upgrades a cluster of the previous release one node at a time, under writes and catalog commands.
 
 Usage: rolling_upgrade.py [routers_first|members_first] [--control]
 

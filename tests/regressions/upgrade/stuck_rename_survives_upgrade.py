@@ -7,35 +7,36 @@ Got: both names fail with code 262.
 --control uses bounds of 15 bytes, so the rename completes.
 """
 
-import os
 import time
 
-from deployment import Deployment
-from harness import IS_CONTROL, WAYBILL, run_case
+from harness import IS_CONTROL, run_case
 from recovery_support import call_or_none
+from saved_state import SavedDeployment
+
+
+def create_state(deployment):
+    client = deployment.connect()
+    client.admin.command("balancerStop")
+    client.admin.command("shardCollection", "freight.shipments", key={"k": 1})
+    client.freight.shipments.insert_one({"k": "a"})
+    padding = "x" * (15 if IS_CONTROL else 15_000)
+    for batch in range(7):
+        middles = [{"k": f"{batch} {index:04}{padding}"} for index in range(1000)]
+        client.admin.command("split", "freight.shipments", middles=middles)
+    call_or_none(
+        "rename",
+        lambda: client.admin.command(
+            "renameCollection", "freight.shipments", to="freight.archive", maxTimeMS=2000
+        ),
+    )
+    for node in deployment.nodes.values():
+        node.stop()
 
 
 def case():
-    with Deployment(1, 1, binary=os.environ["WAYBILL_PREVIOUS"]) as deployment:
-        client = deployment.connect()
-        client.admin.command("balancerStop")
-        client.admin.command("shardCollection", "freight.shipments", key={"k": 1})
-        client.freight.shipments.insert_one({"k": "a"})
-        padding = "x" * (15 if IS_CONTROL else 15_000)
-        for batch in range(7):
-            middles = [{"k": f"{batch} {index:04}{padding}"} for index in range(1000)]
-            client.admin.command("split", "freight.shipments", middles=middles)
-        call_or_none(
-            "rename",
-            lambda: client.admin.command(
-                "renameCollection", "freight.shipments", to="freight.archive", maxTimeMS=2000
-            ),
-        )
-        deployment.binary = WAYBILL
-        for node in deployment.nodes.values():
-            node.stop()
-        for node in deployment.nodes.values():
-            node.start()
+    name = "oversized_rename" + ".control" * IS_CONTROL
+    with SavedDeployment(name, "69cc460", create_state) as deployment:
+        deployment.start_nodes()
         collection = deployment.connect().freight["archive" if IS_CONTROL else "shipments"]
         deadline = time.monotonic() + 40
         while not call_or_none("read", lambda: collection.find_one({"k": "a"})):

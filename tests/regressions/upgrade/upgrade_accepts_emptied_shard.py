@@ -1,7 +1,7 @@
 """A shard that forms from empty disks at the first start after the upgrade accepts writes and
 ranges.
 
-Steps: stop a cluster of b21c06d (WAYBILL_OLD); the hosts of shard1 reboot and their volumes are not
+Steps: stop a cluster of b21c06d; the hosts of shard1 reboot and their volumes are not
 mounted; start this release; create a collection on shard1 and insert; let the balancer run; then
 put the original directories back and delete the markers, as "A lost replica set" in operations.md
 says.
@@ -16,8 +16,9 @@ import os
 import shutil
 import time
 
-from harness import IS_CONTROL, Cluster, run_case
+from harness import IS_CONTROL, run_case
 from pymongo.errors import PyMongoError
+from saved_state import SavedCluster
 
 DOCUMENT_COUNT = 2000
 
@@ -34,18 +35,22 @@ def count_documents(collection):
         return f"an error ({str(error)[:140]})"
 
 
-def check_cluster(cluster, marker_directory):
+def create_state(cluster):
     client = cluster.connect(timeoutMS=5000)
     client.admin.command("enableSharding", "first", primaryShard="shard0")
     client.admin.command("enableSharding", "second", primaryShard="shard1")
     client.admin.command("shardCollection", "first.items", key={"_id": 1})
     client.first.items.insert_many(
-        [{"_id": index, "data": os.urandom(2000)} for index in range(DOCUMENT_COUNT)]
+        [{"_id": index, "data": bytes(2000)} for index in range(DOCUMENT_COUNT)]
     )
     client.second.old.insert_one({})
-    members = cluster.wait_for_members("shard1")
-    cluster.run("stop")
-    cluster.binary = None
+
+
+def check_cluster(cluster, marker_directory):
+    members = [
+        {"name": name, "data_directory": os.path.join(cluster.directory, name)}
+        for name in ("shard1-0", "shard1-1", "shard1-2")
+    ]
     remove_markers(marker_directory)
     for member in members:
         os.rename(member["data_directory"], member["data_directory"] + ".volume")
@@ -87,18 +92,9 @@ def check_cluster(cluster, marker_directory):
 
 
 def case():
-    marker_directory = f"/dev/shm/waybill-case-{os.getpid()}"
-    try:
-        with Cluster(
-            shard_count=2,
-            router_count=1,
-            binary=None if IS_CONTROL else os.environ["WAYBILL_OLD"],
-            marker_directory=marker_directory,
-            balancer_enabled="false",
-        ) as cluster:
-            return check_cluster(cluster, marker_directory)
-    finally:
-        shutil.rmtree(marker_directory, ignore_errors=True)
+    commit = None if IS_CONTROL else "b21c06d"
+    with SavedCluster("two_shards", commit, create_state, 2, balancer_enabled="false") as cluster:
+        return check_cluster(cluster, cluster.marker_directory)
 
 
 run_case(case)

@@ -1,7 +1,7 @@
-"""The retry of an insert without `_id` is applied again after the upgrade from b21c06d
-(WAYBILL_OLD).
+"""The retry of an insert without `_id` is applied again after the upgrade from the previous
+release.
 
-Steps: on b21c06d, 40 sessions each insert one document without `_id` into a collection sharded by
+Steps: on that one, 40 sessions each insert one document without `_id` into a collection sharded by
 {_id: "hashed"}; upgrade; send the same commands again, with the same lsid and txnNumber.
 
 Expected: 40 documents (W4, B4, U1). Got: about 60. --control restarts this release instead of
@@ -30,7 +30,7 @@ def send_command(command):
 
 def case():
     with Cluster(
-        shard_count=2, router_count=1, binary=None if IS_CONTROL else os.environ["WAYBILL_OLD"]
+        shard_count=2, router_count=1, binary=None if IS_CONTROL else os.environ["WAYBILL_PREVIOUS"]
     ) as cluster:
         cluster.connect().admin.command("shardCollection", "app.items", key={"_id": "hashed"})
         commands = [
