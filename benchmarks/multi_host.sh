@@ -13,10 +13,11 @@
 #   HOST             this host's name in the lists (default: its host name)
 #   ROUTER_CPUS      a taskset CPU list for this host's routers (default: any CPU)
 #   NODE_FLAGS       further flags of every node, such as "--set cache_bytes=128MiB"
+#   RATE_PER_SHARD   operations per second that `run` offers (default: 12500, the design peak)
 #   MOVE_INTERVAL_MS how often `run` moves a range (default: never)
 #   WAYBILL          the binary (default: build/release/waybill)
 #
-# Usage: multi_host.sh start            starts this host's nodes and echo, unless they are running
+# Usage: multi_host.sh start            starts this host's nodes, echo and sampler, unless they are running
 #        multi_host.sh setup            adds the shards and creates the ranges
 #        multi_host.sh load             inserts the shipments
 #        multi_host.sh run NAME START SCHEDULE [BENCH_FLAG]...
@@ -39,7 +40,7 @@ log_directory=${LOG_DIRECTORY:-$DIRECTORY}
 http_port_offset=4000
 
 # The design peak, except for the number of shipments.
-rate_per_shard=12500
+rate_per_shard=${RATE_PER_SHARD:-12500}
 document_count=$((SHARD_COUNT * 150000))
 range_count=$((SHARD_COUNT * 50000 / 60))
 warmup_seconds=5
@@ -134,6 +135,36 @@ start_echo() {
   echo $! >"$DIRECTORY/echo-process"
 }
 
+start_sampler() {
+  is_running "$DIRECTORY/sampler-process" && return 0
+  "$script_directory/multi_host/sample_host.js" </dev/null >>"$log_directory/samples.jsonl" 2>&1 &
+  echo $! >"$DIRECTORY/sampler-process"
+}
+
+# record_phase NAME COMMAND...: runs the command, and records its start and end for time_account.js.
+record_phase() {
+  local name=$1 phase_start_time=$EPOCHREALTIME status=0
+  shift
+  "$@" || status=$?
+  echo "$name $phase_start_time $EPOCHREALTIME" >>"$log_directory/phases.txt"
+  return $status
+}
+
+# Prints the sum and the count of each latency histogram of this host's nodes, after the node's name.
+read_latency_metrics() {
+  local pid_file port
+  for pid_file in "$DIRECTORY"/*.pid; do
+    is_running "$pid_file" || continue
+    port=$(tr '\0' '\n' <"/proc/$(<"$pid_file")/cmdline" | sed -n '/^--metrics-listen$/{n;s/.*://p}')
+    curl --silent --max-time 2 --cacert "$CREDENTIALS/authority.pem" --connect-to ::127.0.0.1: \
+      --header @<(echo "Authorization: Bearer $(<"$CREDENTIALS/monitoring-token")") \
+      "https://${router_hosts[0]}:$port/metrics" |
+      awk -v name="$(basename "$pid_file" .pid)" '/^waybill_[a-z_]*_seconds_(sum|count)/ {
+        sub(/shard="[^"]*",?/, "", $1); totals[$1] += $2
+      } END { for (metric in totals) printf "%s %s %.6f\n", name, metric, totals[metric] }' || true
+  done
+}
+
 print_uri() {
   local addresses address hosts=" ${*:-$ROUTER_HOSTS} "
   addresses=$(for ((router = 0; router < ROUTER_COUNT; router++)); do
@@ -187,7 +218,7 @@ run_generator() {
 load_shipments() {
   local index
   index=$(find_host_index "${generator_hosts[@]}") || return 0
-  run_generator "$index" --skip-setup --duration 0 --skip-verification
+  record_phase load run_generator "$index" --skip-setup --duration 0 --skip-verification
 }
 
 # Prints "<node> <pid> <CPU clock ticks> <resident KiB>" for each running node.
@@ -205,10 +236,12 @@ read_usage() {
 measure_usage() {
   local before
   sleep_until "$start_time"
+  read_latency_metrics >"$output_prefix.first_metrics" &
   before=$(read_usage)
   vmstat --one-header --timestamp 1 $((duration + 1)) >"$output_prefix.vmstat"
   { echo "$before" && read_usage; } | awk -v ticks=$((duration * $(getconf CLK_TCK))) \
     '$2 in before { print $1, ($3 - before[$2]) / ticks, $4 } { before[$2] = $3 }'
+  read_latency_metrics >"$output_prefix.last_metrics"
 }
 
 # measure_latencies GENERATOR_INDEX [BENCH_FLAG]...
@@ -234,7 +267,8 @@ measure_latencies() {
 
 # run_measurement NAME START SCHEDULE [BENCH_FLAG]...
 run_measurement() {
-  local output_prefix=$log_directory/$1/$host start_time=$2 schedule=$3 duration index
+  local run_name=$1 output_prefix=$log_directory/$1/$host start_time=$2 schedule=$3
+  local duration index usage_pid
   shift 3
   duration=$(awk '$3 == "end" { print $1 }' "$schedule")
   mkdir -p "$(dirname "$output_prefix")"
@@ -242,11 +276,13 @@ run_measurement() {
   if index=$(find_host_index "${generator_hosts[@]}"); then
     # Only one generator may move ranges.
     ((index > 0)) || set -- "$@" --move-interval-ms "${MOVE_INTERVAL_MS:-0}"
-    measure_latencies "$index" "$@"
+    record_phase "$run_name" measure_latencies "$index" "$@"
   else
     measure_usage >"$output_prefix.usage" &
+    usage_pid=$!
     inject_faults <"$schedule" >"$output_prefix.faults" 2>&1
     sleep_until $((start_time + duration + 1))
+    wait "$usage_pid"
   fi
 }
 
@@ -256,6 +292,7 @@ case $command in
   start)
     start_nodes
     start_echo
+    start_sampler
     ;;
   setup) set_up_collection ;;
   load) load_shipments ;;
