@@ -105,7 +105,9 @@ function formatFinishTimes() {
 
 function formatHosts() {
   const rows = ['shard', 'router', 'generator'].map((prefix) => {
-    const group = hosts.filter((host) => host.processes.some(({ name }) => name.startsWith(prefix)));
+    const group = hosts.filter((host) =>
+      host.processes.some(({ name }) => name.startsWith(prefix)),
+    );
     const totals = /** @type {const} */ (['own', 'other', 'stolen', 'diskWait', 'idle']).map(
       (state) => getSum(group.map(({ cores }) => cores[state])),
     );
@@ -115,7 +117,14 @@ function formatHosts() {
       formatPercent(getSum(group.map(({ diskBusy }) => diskBusy)) / group.length),
     ];
   });
-  const header = ['Hosts', 'Cores: Waybill', 'Other work', 'Stolen', 'Waiting for the disk', 'Idle'];
+  const header = [
+    'Hosts',
+    'Cores: Waybill',
+    'Other work',
+    'Stolen',
+    'Waiting for the disk',
+    'Idle',
+  ];
   return formatMarkdownTable([...header, 'Disk busy'], rows);
 }
 
@@ -173,7 +182,10 @@ function formatSlowShards() {
     const loop = processes.find(({ name }) => name === primary);
     const host = hosts.find(({ host }) => host === loop?.host);
     if (!loop || !host) throw new Error(`primary ${primary} has no samples`);
-    const medianMs = getQuantile(reads.map((read) => read.p50_us / 1000), 0.5);
+    const medianMs = getQuantile(
+      reads.map((read) => read.p50_us / 1000),
+      0.5,
+    );
     return { shard, medianMs, readCount: getSum(reads.map(({ count }) => count)), loop, host };
   });
   shards.sort((left, right) => right.medianMs - left.medianMs);

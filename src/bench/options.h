@@ -18,6 +18,7 @@ enum class Operation : std::uint8_t {
   multi_read,
   follower_read,
   range_scan,
+  ping,
   update,
   insert,
   find_and_modify,
@@ -26,10 +27,11 @@ enum class Operation : std::uint8_t {
   delete_batch,
 };
 
-inline constexpr std::size_t operation_count = 12;
+inline constexpr std::size_t operation_count = 13;
 inline constexpr std::array<std::string_view, operation_count> operation_names = {
-    "read",   "projected_read", "unknown_read",    "multi_read",   "follower_read", "range_scan",
-    "update", "insert",         "find_and_modify", "update_batch", "insert_batch",  "delete_batch"};
+    "read",         "projected_read", "unknown_read", "multi_read", "follower_read",
+    "range_scan",   "ping",           "update",       "insert",     "find_and_modify",
+    "update_batch", "insert_batch",   "delete_batch"};
 
 constexpr bool is_write(Operation operation) { return operation >= Operation::update; }
 

@@ -16,7 +16,7 @@ ShipmentClient::ShipmentClient(Runtime& runtime, Workload& workload, std::size_t
       session_(runtime, options_, workload.uri,
                options_.generator_index * options_.connection_count + connection_index) {}
 
-Task<Status> ShipmentClient::open_connection() {
+Task<Status> ShipmentClient::send_ping() {
   session_.begin_command().append_int32("ping", 1);
   CO_RETURN_IF_ERROR(co_await session_.run_command(Session::Kind::administration, "admin"));
   co_return Status();
@@ -44,6 +44,8 @@ Task<Status> ShipmentClient::run_operation(Operation& operation) {
       return find_targets(ReadMode::follower);
     case Operation::range_scan:
       return scan_range();
+    case Operation::ping:
+      return send_ping();
     case Operation::update:
     case Operation::update_batch:
       choose_targets(operation == Operation::update ? 1 : options_.batch_size, true);

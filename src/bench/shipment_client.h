@@ -26,7 +26,7 @@ class ShipmentClient {
   // Returns how many shipments the last operation addressed.
   std::size_t get_target_count() const { return targets_.size(); }
 
-  Task<Status> open_connection();
+  Task<Status> send_ping();
   // Each processes the `count` shipments from index `first`.
   Task<Status> insert_shipments(std::uint64_t first, std::uint64_t count);
   Task<Status> import_shipments(std::uint64_t first, std::uint64_t count);

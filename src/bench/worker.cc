@@ -48,7 +48,7 @@ Task<> Worker::run_clients(Phase phase) {
 
 Task<> Worker::connect_clients() {
   while (connected_count_ < clients_.size() && workload_.phase_failure_count == 0) {
-    const Status status = co_await clients_[connected_count_++].open_connection();
+    const Status status = co_await clients_[connected_count_++].send_ping();
     if (!status.ok()) workload_.report_phase_failure(status.error());
   }
 }
@@ -96,9 +96,13 @@ Task<> Worker::run_closed_loop(ShipmentClient& client) {
   }
 }
 
-// Arrivals wait in one queue. Like a driver's pool, it reuses the connection that was freed last.
+// Arrivals wait in one queue.
 Task<> Worker::run_open_loop() {
-  for (ShipmentClient& client : clients_) idle_clients_.push_back(&client);
+  // Consecutive connections have consecutive routers.
+  pools_.resize(std::min(clients_.size(), workload_.uri.addresses.size()));
+  for (std::size_t index = 0; index < clients_.size(); ++index) {
+    pools_[index % pools_.size()].push_back(&clients_[index]);
+  }
   TaskGroup operations(runtime_);
   while (true) {
     co_await operations.wait_until_below(clients_.size());
@@ -112,11 +116,15 @@ Task<> Worker::run_open_loop() {
   co_await operations.wait_until_empty();
 }
 
+// Like a driver, it chooses a router at random, and reuses the connection to it that was freed
+// last.
 Task<> Worker::send_on_idle_client(MonotonicTime scheduled_time) {
-  ShipmentClient* client = idle_clients_.back();
-  idle_clients_.pop_back();
+  std::size_t index = random_() % pools_.size();
+  while (pools_[index].empty()) index = (index + 1) % pools_.size();
+  ShipmentClient* client = pools_[index].back();
+  pools_[index].pop_back();
   co_await send_operation(*client, scheduled_time);
-  idle_clients_.push_back(client);
+  pools_[index].push_back(client);
 }
 
 Task<> Worker::send_operation(ShipmentClient& client, std::optional<MonotonicTime> scheduled_time) {

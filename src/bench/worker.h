@@ -84,8 +84,8 @@ class Worker {
   std::size_t first_connection_;
   RealRuntime runtime_;
   std::deque<ShipmentClient> clients_;
-  // Open loop only.
-  std::vector<ShipmentClient*> idle_clients_;
+  // Open loop only: the idle connections, by router.
+  std::vector<std::vector<ShipmentClient*>> pools_;
   std::size_t connected_count_ = 0;
   Random random_;
   MonotonicTime next_scheduled_time_;
