@@ -1,11 +1,18 @@
 #!/usr/bin/env node
 // Measures the CPU time per operation of the main job at the fan-out of 60 shards and 200 routers.
+import os from 'node:os';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { parseArgs } from 'node:util';
 import { startBench } from '../tests/harness/bench.js';
 import { startCluster } from '../tests/harness/cluster.js';
 import { runProcess, waybillBinary } from '../tests/harness/process.js';
-import { FigureTable, getReport, parseSettings, readThreads } from './measurement.js';
+import {
+  FigureTable,
+  getReport,
+  parseSettings,
+  readStolenCpuMs,
+  readThreads,
+} from './measurement.js';
 
 /**
  * @typedef {object} Shape
@@ -13,6 +20,7 @@ import { FigureTable, getReport, parseSettings, readThreads } from './measuremen
  * @property {number} routers
  * @property {number} rate Operations per second.
  * @property {number} [pingRate] Further commands per second, which reach no shard.
+ * @property {string} [directory] Replaces $TMPDIR, where one disk cannot serve all members' logs.
  * @property {string} routerCpus
  * @property {string} memberCpus
  * @property {string} generatorCpus
@@ -26,8 +34,8 @@ const memberParts = ['Primaries', 'Followers', 'Other threads'];
 /** @type {Record<string, Shape>} */
 const shapes = {
   'router-slice': {
-    ...{ shards: 60, routers: 24, rate: 90_000, parts: ['Routers'] },
-    ...{ routerCpus: '0-8', memberCpus: '9-27', generatorCpus: '28-31' },
+    ...{ shards: 60, routers: 20, rate: 75_000, parts: ['Routers'], directory: '/dev/shm' },
+    ...{ routerCpus: '0-7', memberCpus: '8-27', generatorCpus: '28-31' },
   },
   'shard-slice': {
     ...{ shards: 2, routers: 200, rate: 25_000, pingRate: 260_000, parts: memberParts },
@@ -122,9 +130,17 @@ async function measureCluster(cluster, shape, seed) {
     });
     await job.waitUntilRunning();
     await sleep(1000 * warmup);
-    const [startMs, first] = [performance.now(), readCpuMsByPart(nodes)];
+    const [startMs, first, firstStolenMs] = [
+      performance.now(),
+      readCpuMsByPart(nodes),
+      readStolenCpuMs(),
+    ];
     await sleep(1000 * (duration - 1));
-    const [endMs, last] = [performance.now(), readCpuMsByPart(nodes)];
+    const [endMs, last, lastStolenMs] = [
+      performance.now(),
+      readCpuMsByPart(nodes),
+      readStolenCpuMs(),
+    ];
     const report = await getReport(job);
     const operationCount = (report.operations_per_second * (endMs - startMs)) / 1000;
     const costs = shape.parts.map((part) => (1000 * (last[part] - first[part])) / operationCount);
@@ -134,6 +150,7 @@ async function measureCluster(cluster, shape, seed) {
       'Read p99 ms': report.latencies.all_reads?.p99_us / 1000,
       'Write p99 ms': report.latencies.all_writes?.p99_us / 1000,
       Errors: report.totals.errors,
+      'Stolen CPUs': (lastStolenMs - firstStolenMs) / (endMs - startMs),
       'CPU µs/operation': costs.reduce((sum, cost) => sum + cost),
       ...Object.fromEntries(shape.parts.map((part, index) => [part, costs[index]])),
     };
@@ -149,10 +166,12 @@ async function measureShapes() {
     throw new Error(`--shapes is "${options.shapes}"; expected some of ${Object.keys(shapes)}`);
   }
   const table = new FigureTable();
+  const defaultDirectory = os.tmpdir();
   for (let round = 0; round < Number(options.rounds); round++) {
     for (const name of shapeNames) {
       for (const binary of options.binaries.split(',')) {
-        const { shards, routers } = shapes[name];
+        const { shards, routers, directory } = shapes[name];
+        process.env.TMPDIR = directory ?? defaultDirectory;
         const settings = {
           cache_bytes: shards > 12 ? '128MiB' : '1GiB',
           log_window_bytes: shards > 12 ? '32MiB' : '128MiB',
