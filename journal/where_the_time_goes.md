@@ -82,5 +82,5 @@ The elections had another cause. Over the whole test, 45 primaries handed over b
    once instead of holding connections.
 2. **Primaries are busy: give each less to do.** The median loop is awake for three quarters of the time while its host is 42% idle. Sockets and TLS must leave the state loop.
 3. **The cost is 2.9 times the limit**, and the aim is 2. Here 71% of a primary's loop time and 63% of a router's is user time, against 41% and 39% on loopback without TLS,
-   because the tunnels take over the receiver's work and the wake-up. I had expected the kernel to dominate here too. So TLS and the point path's own code matter more on separate machines than the one-host slices show.
+   probably because the tunnels take over the receiver's work and the wake-up. I had expected the kernel to dominate here too. So TLS and the point path's own code matter more on separate machines than the one-host slices show.
 4. Disks, followers and the config service limit nothing at this data size.
