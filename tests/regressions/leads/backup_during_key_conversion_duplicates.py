@@ -24,9 +24,9 @@ from harness import BASE_PORT, IS_CONTROL, WAYBILL, run_case, run_waybill, wait_
 from pymongo.errors import PyMongoError
 from saved_state import SavedCluster
 
-DOCUMENT_COUNT = 12000
+DOCUMENT_COUNT = 4000
 # Index entries make the conversion last several seconds.
-TAG_COUNT = 8
+TAG_COUNT = 100
 BACKUP_COUNT = 8
 
 
@@ -50,7 +50,9 @@ def create_state(cluster):
 
 
 def case():
-    with SavedCluster("indexed_decimal_ids", "b21c06d", create_state, log_window_bytes="1MiB") as cluster:
+    with SavedCluster(
+        "indexed_decimal_ids", "b21c06d", create_state, log_window_bytes="1MiB"
+    ) as cluster:
         cluster.start_nodes()
         items = cluster.connect().app.items
         if IS_CONTROL:
