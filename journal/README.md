@@ -1,0 +1,103 @@
+# Journal
+
+Each file records one design decision: the problem, the options with their numbers, what failed, and the reason for the choice.
+The files describe the code at the time of the decision. [bugs/](bugs) has one write-up for each bug.
+
+## Runtime and network
+
+- [The event loop, the allocator and the compiler](event_loop.md)
+- [Work classes, quanta and large messages](scheduler.md)
+- [io_uring for sockets and the log](io_uring.md)
+- [Batching that spends the latency budget](pacing.md)
+- [How nodes that share CPUs take turns](shared_cpus.md)
+- [Scans, batches and large documents](large_messages.md)
+- [Congested links](congested_links.md)
+- [The cost of TLS records](tls_records.md)
+- [One wrong wall clock](agreed_time.md)
+- [Starting, stopping and restarting node processes](node_processes.md)
+
+## Storage
+
+- [RocksDB layout](storage_layout.md)
+- [One order-preserving encoding for every key](key_encoding.md)
+- [A write-back cache over RocksDB](storage_cache.md)
+- [The value cache against the page cache](cache_split.md)
+- [A cache of contiguous segments for scans](scan_cache.md)
+- [The cost of a cache miss](miss_path.md)
+- [What write-back and compaction cost, and how they stalled the log](write_back.md)
+- [Leveled against universal compaction](compaction_style.md)
+- [One budget for maintenance](io_budget.md)
+- [Freeing removed ranges, and files cut at range bounds](reclamation.md)
+- [What a member does with damaged data](damage.md)
+- [Staying on RocksDB 7.8.3](rocksdb_version.md)
+- [Suspected storage bugs that did not reproduce](suspected_storage_bugs.md)
+
+## Replication
+
+- [Few syncs and few messages per write](group_commit.md)
+- [Shipping the log as a stream](log_shipping.md)
+- [Leases, failover time and idle sets](leases.md)
+- [An election timeout that adapts](election_timeout.md)
+- [One rule for a primary that makes no progress](progress_rule.md)
+- [Deciding whether a disk may vote](recovering_members.md)
+- [Telling an emptied replica set from the original](set_identity.md)
+- [Rebuilding a follower while it pulls](rebuild.md)
+- [The backlog after a failover](failover_backlog.md)
+- [Spreading primaries over hosts](primary_placement.md)
+- [Where replication cannot promise more](limits_of_replication_promises.md)
+- [Suspected faults of replication that did not show](replication_leads.md)
+
+## Writes, queries and indexes
+
+- [Whole documents or exact patches in a shard's log](log_entry_contents.md)
+- [Retry records that cost almost nothing](retry_records.md)
+- [Writes that exceed a quantum or a log entry](large_writes.md)
+- [Keeping large documents and index builds within the memory bound](memory_bound.md)
+- [Planning index scans without a multikey flag](secondary_indexes.md)
+- [Requests by a shard key other than `_id`](shard_key_lookups.md)
+- [Bounding the work of one query](query_work_limits.md)
+- [Where clients cannot be promised more](limits_of_client_promises.md)
+
+## Router
+
+- [The router's path for one request](router_request_path.md)
+- [Refreshing routers' maps](routing_refresh.md)
+- [A router under overload](router_overload.md)
+- [Large requests on a router's loop](router_neighbours.md)
+- [Seeing and stopping operations, and sharing a router's limits](router_operations.md)
+- [One stalled shard and the clients' connection pools](shard_isolation.md)
+
+## Catalog and range moves
+
+- [The config catalog: planners over committed state](config_catalog.md)
+- [Rebuilding a lost config service](config_recovery.md)
+- [Moving a range through the log](migration.md)
+- [What delays other ranges during a migration](migration_stalls.md)
+- [The balancer](balancer.md)
+- [renameCollection](rename.md)
+
+## Backups and change streams
+
+- [A consistent cut without stopping migrations](backup.md)
+- [The record of changes](change_log.md)
+- [The cost of a change stream and of the archive](change_stream_cost.md)
+
+## Tests and build
+
+- [The simulator and its checkers](simulator.md)
+- [An independent check of the promises](promise_check.md)
+- [The differential test and its reference](differential_test.md)
+- [Finding the requests that wedge a shard](extreme_commands.md)
+- [Checking every answer in the load generator](load_generator.md)
+- [Build time](build_time.md)
+- [The number of tuning constants](constants.md)
+
+## Measurements
+
+- [Baseline](baseline.md)
+- [The fewest CPUs: results and what is still missing](fewest_cpus.md)
+- [The tail at 70% load](tail_latency.md)
+- [The peak on separate machines](multi_host.md)
+- [Performance before release b21c06d](performance_with_leases.md)
+- [Measurements before release b21c06d](release_measurements.md)
+- [Stalls and overload before commit b21c06d](stall_measurements.md)
