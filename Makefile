@@ -1,10 +1,17 @@
 # PRESET is release, asan or tsan. Integration tests always use the release binary.
 PRESET ?= release
+# `make check` lints the files that have changed since the merge base with this branch.
+BASE ?= main
+JOBS ?= $(shell nproc)
+export JOBS
 
-.PHONY: build configure package run test unit-test peers lint format
+.PHONY: build build-all configure package run check test unit-test peers lint format
 
 build: configure
 	cmake --build build/$(PRESET) --target waybill
+
+build-all: configure
+	cmake --build build/$(PRESET) --parallel $(JOBS)
 
 configure:
 	scripts/install_packages.sh build
@@ -17,18 +24,22 @@ package:
 run: build
 	scripts/demo.sh
 
-unit-test: configure
-	cmake --build build/$(PRESET)
-	ctest --test-dir build/$(PRESET) --output-on-failure --parallel $$(nproc)
+unit-test: build-all
+	ctest --test-dir build/$(PRESET) --output-on-failure --parallel $(JOBS)
+
+check: unit-test
+	test -e node_modules || $(MAKE) node_modules
+	build/release/waybill simulate --seed 1000 --seed-count 100 --jobs $(JOBS)
+	tests/run.py tests/cluster/tracking.test.js tests/cluster/operations.test.js
+	scripts/lint.sh $(BASE)
 
 test: unit-test peers
-	npm test
-	tests/regressions/run.py --status fixed
+	tests/run.py
 
 peers: node_modules
 	scripts/install_peers.sh
 
-lint: build node_modules
+lint: build-all node_modules
 	scripts/lint.sh
 
 format: node_modules

@@ -14,7 +14,8 @@ for commit in "$@"; do
   fi
   mkdir -p "$directory/source"
   git archive "$commit" | tar --extract --directory "$directory/source"
-  make --directory "$directory/source" build
+  CMAKE_CXX_COMPILER_LAUNCHER=ccache CCACHE_BASEDIR=$(realpath "$directory/source") \
+    CCACHE_NOHASHDIR=1 make --directory "$directory/source" build
   mv "$directory/source/build/release/waybill" "$directory/waybill"
   rm -r "$directory/source"
 done
