@@ -6,11 +6,8 @@
 
 **Cause:** MongoDB's optimizer moves `$skip` before `$project`. Waybill ran stages in their order.
 
-**Fix:** A compiled pipeline runs `$skip` and `$limit` before the transformations that directly precede them. The division between shards and router is
-unchanged, so this covers the pipelines with an earlier `$sort`.
+**Fix:** A compiled pipeline runs `$skip` and `$limit` before the transformations that directly precede them. Without an earlier `$sort`, shards would still transform every
+document, which a second tester (a model) showed after `$unwind`. So a transformation with an operator that directly precedes a `$skip` now runs on the router.
+That sends whole documents to the router; a plain projection cannot fail, and stays on the shards.
 
-**Limits:** Without an earlier `$sort`, shards still transform every document. Swapping there would send whole documents to the router. Which ones `$skip`
-discards is then usually undefined, but not after `$unwind` of a single document, as a second tester (a model) found. That pipeline still fails;
-`tests/regressions/clients/skip_after_unwind_fails.py` is its open case.
-
-**Tests:** `tests/regressions/clients/command_differences.py project_before_skip`, `PipelineTest.TransformsOnlyTheDocumentsThatASkipKeeps`.
+**Tests:** `tests/regressions/clients/command_differences.py project_before_skip`, `tests/regressions/clients/skip_after_unwind_fails.py`, `PipelineTest.TransformsOnlyTheDocumentsThatASkipKeeps`.

@@ -16,6 +16,32 @@ constexpr int exponent_shift = 49;
 constexpr int double_digit_count = 15;
 constexpr Uint128 coefficient_limit = Uint128{100'000'000'000'000'000} * 100'000'000'000'000'000;
 
+bool consume_any(std::string_view& text, std::string_view characters) {
+  const bool is_found = !text.empty() && characters.find(text.front()) != std::string_view::npos;
+  if (is_found) text.remove_prefix(1);
+  return is_found;
+}
+
+std::size_t consume_digits(std::string_view& text) {
+  const std::size_t count = std::min(text.find_first_not_of("0123456789"), text.size());
+  text.remove_prefix(count);
+  return count;
+}
+
+// True for digits with an optional point and exponent. The library accepts any prefix of this form.
+bool is_unsigned_number(std::string_view text) {
+  std::size_t digit_count = consume_digits(text);
+  if (consume_any(text, ".")) digit_count += consume_digits(text);
+  if (digit_count == 0) return false;
+  if (!consume_any(text, "eE")) return text.empty();
+  consume_any(text, "+-");
+  return consume_digits(text) > 0 && text.empty();
+}
+
+bool equals_ignoring_case(std::string_view text, std::string_view word) {
+  return text.size() == word.size() && strncasecmp(text.data(), word.data(), word.size()) == 0;
+}
+
 }  // namespace
 
 // Converts to and from the representation of Intel's decimal floating-point library.
@@ -58,11 +84,17 @@ Decimal Decimal::from_number(ValueView number) {
 
 std::optional<Decimal> Decimal::parse(std::string_view text) {
   std::string terminated(text);
+  consume_any(text, "+-");
+  if (equals_ignoring_case(text, "nan")) return from_double(NAN);
+  if (!is_unsigned_number(text) && !equals_ignoring_case(text, "inf") &&
+      !equals_ignoring_case(text, "infinity")) {
+    return std::nullopt;
+  }
   _IDEC_flags flags = 0;
   const Decimal value =
       DecimalLibrary::wrap(bid128_from_string(terminated.data(), BID_ROUNDING_TO_NEAREST, &flags));
-  const bool is_malformed = value.is_nan() && strcasecmp(terminated.c_str(), "nan") != 0;
-  if (is_malformed || (flags & BID_OVERFLOW_EXCEPTION) != 0) return std::nullopt;
+  if (value.is_nan() || (flags & (BID_OVERFLOW_EXCEPTION | BID_UNDERFLOW_EXCEPTION)) != 0)
+    return std::nullopt;
   return value;
 }
 
@@ -140,9 +172,18 @@ Decimal Decimal::get_square_root() const {
 }
 
 Decimal Decimal::raise_to_power(Decimal exponent) const {
+  const auto raise = [this](Decimal power) {
+    return DecimalLibrary::apply_operation(bid128_pow, *this, power);
+  };
+  Decimal result = raise(exponent);
+  // The library inverts a positive power, which overflows where the result would be subnormal.
+  if (result.is_zero() && exponent.is_negative() && exponent.is_finite()) {
+    const Decimal half = (exponent / from_int64(2)).quantize(0, Rounding::toward_zero);
+    const Decimal product = raise(half) * raise(exponent - half);
+    if (product.is_finite() && !product.is_zero()) result = product;
+  }
   // As in MongoDB, adding a zero with the least exponent pads the result to 34 digits.
-  return DecimalLibrary::apply_operation(bid128_pow, *this, exponent) +
-         Decimal(Parts{false, 0, -exponent_bias});
+  return result + Decimal(Parts{false, 0, -exponent_bias});
 }
 
 Decimal Decimal::quantize(int exponent, Rounding rounding) const {

@@ -51,6 +51,12 @@ std::optional<std::int64_t> truncate_to_int64(ValueView value) {
   return Value::make_double(std::trunc(value.as_double())).view().to_exact_int64();
 }
 
+std::int64_t coerce_to_int64(ValueView number) {
+  if (number.type() != BsonType::decimal128) return number.to_int64();
+  const Decimal rounded = Decimal::from_number(number).quantize(0, Decimal::Rounding::ties_to_even);
+  return rounded.to_int64().value_or(number.to_int64());
+}
+
 std::optional<std::int32_t> to_exact_int32(ValueView value) {
   const std::optional<std::int64_t> integer = value.to_exact_int64();
   if (!integer || !std::in_range<std::int32_t>(*integer)) return std::nullopt;

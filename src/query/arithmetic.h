@@ -28,6 +28,9 @@ inline Value make_integer_of_type(BsonType type, std::int64_t value) {
 
 // Returns nothing unless `value` is a number whose integer part is in the range of int64.
 std::optional<std::int64_t> truncate_to_int64(ValueView value);
+// Converts a number that an option or an operand uses as an integer, as MongoDB does: a double is
+// truncated, and a decimal is rounded to the nearest, ties to even. Saturates; NaN gives 0.
+std::int64_t coerce_to_int64(ValueView number);
 // Returns nothing unless `value` is a number that equals a 32-bit integer.
 std::optional<std::int32_t> to_exact_int32(ValueView value);
 

@@ -1,6 +1,7 @@
 #include "query/index_specification.h"
 
 #include <algorithm>
+#include <set>
 
 #include "document/builder.h"
 #include "document/compare.h"
@@ -110,6 +111,10 @@ Result<bool> parse_option(const Field& option, IndexSpecification& index,
     }
     index.expire_after_seconds = value.to_int64();
     normalized.append_integer(name, value.to_int64());
+  } else if (name == "2dsphereIndexVersion" || name == "textIndexVersion") {
+    // Dumps of old servers have them on any index, and MongoDB discards them too.
+    if (!value.is_number())
+      return make_error(ErrorCode::type_mismatch, "The field '{}' must be a number", name);
   } else if (name == "dropDups" || (name == "collation" && is_simple_collation(value))) {
     // MongoDB ignores the obsolete dropDups too.
     return true;
@@ -159,12 +164,50 @@ Status check_required_field(DocumentView specification, std::string_view name, B
                     document::get_type_name(type));
 }
 
+// Returns bytes that are equal for filters that differ only in the order and the nesting of their
+// conditions, or in the types of equal numbers. Requires is_valid_partial_filter.
+std::string encode_canonical_filter(const MatchNode& node) {
+  std::set<std::string> parts;
+  if (node.kind == MatchKind::all_of || node.kind == MatchKind::any_of) {
+    for (std::vector<const MatchNode*> pending{&node}; !pending.empty();) {
+      const MatchNode& next = *pending.back();
+      pending.pop_back();
+      if (next.kind != node.kind) {
+        parts.insert(encode_canonical_filter(next));
+        continue;
+      }
+      for (const MatchNode& child : next.children) pending.push_back(&child);
+    }
+    if (parts.size() == 1) return *parts.begin();
+  }
+  if (!node.operand.is_missing()) parts.insert(document::encode_key(node.operand));
+  if (node.operands != nullptr) {
+    for (const ValueView value : node.operands->values) parts.insert(document::encode_key(value));
+    for (const std::int64_t type : node.operands->integers) parts.insert(std::to_string(type));
+  }
+  std::string bytes =
+      fmt::format("{}:{}:{}", static_cast<int>(node.kind), node.path.size(), node.path);
+  for (const std::string& part : parts) bytes += fmt::format("{}:{}", part.size(), part);
+  return bytes;
+}
+
+bool has_equal_filter(const IndexSpecification& left, const IndexSpecification& right) {
+  return document::are_values_equal(DocumentView(left.partial_filter).as_value(),
+                                    DocumentView(right.partial_filter).as_value());
+}
+
+bool has_equivalent_filter(const IndexSpecification& left, const IndexSpecification& right) {
+  const auto encode_filter = [](const IndexSpecification& index) {
+    return encode_canonical_filter(
+        parse_filter_for_planning(DocumentView(index.partial_filter)).value());
+  };
+  return has_equal_filter(left, right) || encode_filter(left) == encode_filter(right);
+}
+
 // Two indexes with one signature are the same index, whatever their names and other options.
 bool has_same_signature(const IndexSpecification& left, const IndexSpecification& right) {
   return left.fields == right.fields && left.is_unique == right.is_unique &&
-         left.is_sparse == right.is_sparse &&
-         document::are_values_equal(DocumentView(left.partial_filter).as_value(),
-                                    DocumentView(right.partial_filter).as_value());
+         left.is_sparse == right.is_sparse && has_equivalent_filter(left, right);
 }
 
 IndexSpecification make_plain_index(DocumentView key, std::string_view name) {
@@ -258,7 +301,8 @@ Result<bool> check_new_index(const IndexSpecification& index,
     if (index.expire_after_seconds == namesake->expire_after_seconds) return false;
   }
   for (const IndexSpecification& other : existing) {
-    if (!has_same_signature(index, other)) continue;
+    if (!has_same_signature(index, other) || (is_restore && !has_equal_filter(index, other)))
+      continue;
     return make_error(ErrorCode::index_options_conflict,
                       "An equivalent index already exists with a different name or options: {}",
                       other.name);

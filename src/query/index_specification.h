@@ -57,7 +57,8 @@ IndexSpecification make_shard_key_index(const document::ShardKeyPattern& pattern
 
 // Returns true if `index` is new and false if `existing` already holds it. Fails, with MongoDB's
 // codes, on a conflict of names or options, or if there would be more than max_index_count.
-// With `is_restore`, it accepts the sizes and names that an earlier release allowed.
+// With `is_restore`, it accepts the sizes, names and equivalent filters that an earlier release
+// allowed.
 Result<bool> check_new_index(const IndexSpecification& index,
                              std::span<const IndexSpecification> existing, bool is_restore = false);
 

@@ -40,6 +40,24 @@ TEST(IndexSpecificationTest, DetectsConflicts) {
             ErrorCode::index_key_specs_conflict);
 }
 
+TEST(IndexSpecificationTest, ComparesPartialFiltersByTheirConditions) {
+  const auto make_index = [](std::string_view name, std::string_view filter) {
+    return parse_index(Json(fmt::format(
+        "{{'name': '{}', 'key': {{'a': 1}}, 'partialFilterExpression': {}}}", name, filter)));
+  };
+  const std::vector existing{make_index("a", "{'b': {'$in': [1, 2]}, 'c': {'$gt': 1, '$lt': 5}}")};
+  const char* equivalent =
+      "{'$and': [{'c': {'$lt': 5.0}}, {'b': {'$in': [2, 1]}}], 'c': {'$gt': 1}}";
+  EXPECT_FALSE(*check_new_index(make_index("a", equivalent), existing));
+  EXPECT_FALSE(check_new_index(make_index("b", equivalent), existing).ok());
+  EXPECT_TRUE(*check_new_index(make_index("b", equivalent), existing, /*is_restore=*/true));
+  for (const char* other : {"{'b': {'$in': [1, 3]}, 'c': {'$gt': 1, '$lt': 5}}",
+                            "{'b': {'$in': [1, 2]}, 'c': {'$gt': 5, '$lt': 1}}",
+                            "{'$or': [{'b': {'$in': [1, 2]}}, {'c': {'$gt': 1, '$lt': 5}}]}"}) {
+    EXPECT_TRUE(*check_new_index(make_index("b", other), existing)) << other;
+  }
+}
+
 TEST(IndexSpecificationTest, RefusesANameThatIsTooLongOrNotUtf8) {
   IndexSpecification index = parse_index(Json(fmt::format(
       "{{'name': '{}', 'key': {{'a': 1}}}}", std::string(max_index_specification_bytes, 'n'))));

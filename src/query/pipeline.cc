@@ -13,6 +13,8 @@ namespace {
 
 // Of one document's intermediate results in all stages.
 constexpr std::size_t max_intermediate_bytes = 400 * mebibyte;
+// A shard's results may be the input of the router's stages. The cursor limits a client's.
+constexpr std::size_t max_output_document_bytes = 64 * mebibyte;
 // A node of a filter or an expression has about 100 bytes, and its BSON as few as 10.
 constexpr std::size_t compiled_bytes_per_bson_byte = 10;
 
@@ -32,7 +34,7 @@ class OutputStage final : public Stage {
   }
 
   Status push(DocumentView document) override {
-    RETURN_IF_ERROR(check_result_size(document.bytes(), max_returned_document_bytes));
+    RETURN_IF_ERROR(check_result_size(document.bytes(), max_output_document_bytes));
     // $unwind can turn one document into very many.
     output_bytes_ += document.bytes().size() + sizeof(std::string);
     if (output_bytes_ > 2 * memory_limit_bytes_)

@@ -5,6 +5,7 @@
 #include "query/aggregation/stage.h"
 #include "query/aggregation/stage_list.h"
 #include "query/aggregation/transformation.h"
+#include "query/expression/expression.h"
 #include "query/pipeline.h"
 
 namespace waybill::query {
@@ -28,6 +29,30 @@ std::string combine_filters(std::span<const Field> matches) {
   return filter.end_nested().finish();
 }
 
+bool has_operator(ValueView specification) {
+  return specification.is_container() &&
+         std::ranges::any_of(specification.as_document(), [](const Field& field) {
+           return field.name.starts_with('$') || has_operator(field.value);
+         });
+}
+
+bool can_fail(const Field& transformation) {
+  return transformation.name.starts_with("$replace") || has_operator(transformation.value);
+}
+
+// A transformation must not fail on a document that the router's $skip discards. Returns how many
+// of the last `shard_stages` the router must run for that.
+std::ptrdiff_t count_deferred_stages(std::span<const Field> shard_stages,
+                                     std::span<const Field> router_stages) {
+  const auto next_other = std::ranges::find_if(router_stages, [](const Field& stage) {
+    return stage.name != "$limit" && !is_transformation_stage(stage.name);
+  });
+  if (next_other == router_stages.end() || next_other->name != "$skip") return 0;
+  const auto last_other = std::ranges::find_if_not(shard_stages.rbegin(), shard_stages.rend(),
+                                                   is_transformation_stage, &Field::name);
+  return shard_stages.end() - std::find_if(last_other.base(), shard_stages.end(), can_fail);
+}
+
 // Divides the stages that follow the scan. Shards run those that treat each document by itself,
 // then the first half of the next stage if it has one.
 void divide_stages(std::span<const Field> stages, PipelinePlan& plan) {
@@ -37,6 +62,8 @@ void divide_stages(std::span<const Field> stages, PipelinePlan& plan) {
   });
   std::vector<Field> shard_stages(stages.begin(), boundary);
   std::vector<Field> router_stages(boundary, stages.end());
+  const std::ptrdiff_t deferred_count = count_deferred_stages(shard_stages, router_stages);
+  shard_stages.erase(shard_stages.end() - deferred_count, shard_stages.end());
   Value limit;
   if (!router_stages.empty()) {
     Field& first = router_stages.front();
@@ -52,6 +79,7 @@ void divide_stages(std::span<const Field> stages, PipelinePlan& plan) {
       shard_stages.push_back({"$limit", limit});
     }
   }
+  router_stages.insert(router_stages.begin(), boundary - deferred_count, boundary);
   plan.shard_stages = encode_stages(shard_stages);
   plan.router_stages = encode_stages(router_stages);
 }
@@ -101,6 +129,7 @@ Result<PipelinePlan> plan_distinct(DocumentView filter, std::string_view path) {
   if (path.find('\0') != std::string_view::npos) {
     return make_error(ErrorCode{31032}, "Key field cannot contain an embedded null byte");
   }
+  RETURN_IF_ERROR(validate_field_path(path));
   static const std::string group = document::make_document("{'_id': '$value'}");
   const Value path_value = Value::make_string(path);
   PipelinePlan plan = plan_stages(std::array{Field{"$match", filter.as_value()},

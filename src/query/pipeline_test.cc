@@ -124,6 +124,14 @@ TEST(PipelineTest, TransformsOnlyTheDocumentsThatASkipKeeps) {
   EXPECT_FALSE(run_after_division("{'$match': {'a': 3}}, {'$skip': 1}").ok());
 }
 
+TEST(PipelineTest, ShardsRunOnlyTransformationsThatCannotFailBeforeASkip) {
+  const Result<PipelinePlan> plan = split_pipeline(
+      Json("[{'$unset': 'tags'}, {'$project': {'a': {'$divide': [6, {'$subtract': ['$_id', 1]}]}}},"
+           " {'$skip': 1}, {'$limit': 1}]"));
+  check_plan(*plan, "[{'_id': 2, 'a': 6.0}]");
+  EXPECT_EQ(DocumentView(plan->shard_stages).get_path("0.$unset").as_string(), "tags");
+}
+
 TEST(PipelineTest, PlansCountAndDistinct) {
   check_plan(plan_count({}), "[{'n': 5}]");
   EXPECT_FALSE(Pipeline::compile(DocumentView(plan_count({}).shard_stages))->reads_fields());

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "query/arithmetic.h"
 #include "query/expression/expression.h"
 #include "query/path_values.h"
 #include "query/pipeline.h"
@@ -11,8 +12,28 @@ namespace waybill::query {
 
 using document::Direction;
 
+namespace {
+
+Status check_natural_order(DocumentView specification) {
+  const std::int64_t direction = specification.get("$natural").to_exact_int64().value_or(0);
+  if (specification.count_fields() != 1 || (direction != 1 && direction != -1)) {
+    return make_error(ErrorCode::bad_value,
+                      "$natural must be 1 or -1, and the only field of its sort or hint");
+  }
+  if (direction == 1) return {};
+  return make_error(ErrorCode::command_not_supported,
+                    "{{$natural: -1}} is not supported by Waybill, which keeps no insertion order; "
+                    "sort by _id or by a time field");
+}
+
+}  // namespace
+
 Result<Sort> Sort::compile(DocumentView specification) {
   Sort sort;
+  if (!specification.get("$natural").is_missing()) {
+    RETURN_IF_ERROR(check_natural_order(specification));
+    return sort;
+  }
   for (const auto& [path, value] : specification) {
     if (value.is_document()) {
       if (value.as_document().get_first_field().name == "$meta") {
@@ -23,15 +44,12 @@ Result<Sort> Sort::compile(DocumentView specification) {
     if (!value.is_number()) {
       return make_error(ErrorCode{15974}, "Illegal key in $sort specification: {}", path);
     }
-    if (value.to_int64() != 1 && value.to_int64() != -1) {
+    const std::int64_t sign = coerce_to_int64(value);
+    if (sign != 1 && sign != -1) {
       return make_error(ErrorCode{15975},
                         "$sort key ordering must be 1 (for ascending) or -1 (for descending)");
     }
-    const Direction direction = value.to_int64() > 0 ? Direction::ascending : Direction::descending;
-    if (path == "$natural" && specification.count_fields() == 1) {
-      sort.natural_direction_ = direction;
-      return sort;
-    }
+    const Direction direction = sign > 0 ? Direction::ascending : Direction::descending;
     RETURN_IF_ERROR(validate_field_path(path));
     sort.fields_.push_back({std::string(path), direction});
     if (sort.fields_.size() > max_key_path_count) {
@@ -73,7 +91,7 @@ Result<std::string> Sort::get_sort_key(DocumentView document) const {
 
 std::optional<Direction> Sort::get_scan_direction(const document::ShardKeyPattern& pattern,
                                                   std::size_t fixed_field_count) const {
-  if (fields_.empty()) return natural_direction_;
+  if (fields_.empty()) return Direction::ascending;
   const auto key_fields = pattern.get_fields();
   const std::size_t key_field_count = key_fields.size() + (pattern.includes_ranged_id() ? 0 : 1);
   // A document key is unique, so sort fields after its last one cannot change the order.

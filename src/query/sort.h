@@ -20,7 +20,7 @@ class Sort {
     document::Direction direction = document::Direction::ascending;
   };
 
-  // No order. {$natural: 1} and {$natural: -1} have no fields; they only set the scan direction.
+  // No order. {$natural: 1} has no fields either; it asks for a scan in key order.
   Sort() = default;
   static Result<Sort> compile(DocumentView specification);
 
@@ -38,7 +38,6 @@ class Sort {
 
  private:
   std::vector<SortField> fields_;
-  document::Direction natural_direction_ = document::Direction::ascending;
 };
 
 }  // namespace waybill::query

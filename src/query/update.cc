@@ -114,6 +114,18 @@ Status check_id(const UpdateProgram& program, DocumentView original, DocumentVie
   return old_id.is_missing() || is_unchanged ? Status() : make_immutable_error("_id");
 }
 
+bool has_expression(DocumentView filter) {
+  return std::ranges::any_of(filter, [](const Field& field) {
+    if (field.name == "$expr") return true;
+    // Only $and, $or and $nor have an array.
+    if (!field.name.starts_with('$') || field.name == "$comment" || !field.value.is_array())
+      return false;
+    return std::ranges::any_of(field.value.as_document(), [](const Field& clause) {
+      return clause.value.is_document() && has_expression(clause.value.as_document());
+    });
+  });
+}
+
 Status check_size(DocumentView document, ErrorCode code) {
   if (document.bytes().size() <= document::max_document_bytes) return {};
   return make_error(code, "Resulting document after update is larger than {}",
@@ -156,6 +168,10 @@ Result<Update> Update::compile(const UpdateStatement& statement, const QueryCont
     if (program->tree.has_positional_operator) {
       ASSIGN_OR_RETURN(program->matcher, Matcher::compile(statement.filter, context));
     }
+  }
+  if (statement.is_upsert && has_expression(statement.filter)) {
+    return make_error(ErrorCode::query_feature_not_allowed,
+                      "$expr is not allowed in the query predicate for an upsert");
   }
   return Update(std::move(program));
 }

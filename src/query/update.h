@@ -19,6 +19,7 @@ struct UpdateStatement {
   bool is_pipeline = false;
   // A BSON array.
   DocumentView array_filters;
+  bool is_upsert = false;
 };
 
 // What the bytes of an updated document do not show. Each member holds ascending offsets of values'

@@ -19,7 +19,7 @@ struct UpdateCase {
 Result<std::string> run_update(const UpdateCase& test) {
   ASSIGN_OR_RETURN(const Update update,
                    Update::compile({Json(test.filter), Json(test.update), test.update[0] == '[',
-                                    Json(test.array_filters)}));
+                                    Json(test.array_filters), test.document == nullptr}));
   UpdateApplication application;
   if (test.document == nullptr) return update.build_upsert(Value::make_int32(7), application);
   return update.apply(Json(test.document), *document::ShardKeyPattern::parse(Json("{'k': 1}")),
@@ -125,6 +125,7 @@ TEST(UpdateTest, UpsertSeedsOnlyEqualities) {
        "{'r.o': 1, 'r.d': {'$eq': 2}, 'w': {'$lt': 3}, 'i': {'$in': [4]}}"},
       {nullptr, "{'a': 1}", "{'_id': 3, 'a': 1}", "{'b': 2, '_id': 3}"},
       {nullptr, "{'$set': {'c': 1}}", "error 54", "{'a': 1, 'a.b': 2}"},
+      {nullptr, "{'$set': {'c': 1}}", "error 224", "{'$or': [{'a': 1}, {'$expr': true}]}"},
   });
 }
 

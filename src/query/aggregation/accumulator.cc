@@ -33,6 +33,9 @@ class TotalAccumulator final : public Accumulator {
   NumberSum sum_;
 };
 
+bool is_first(const std::optional<Value>& kept, ValueView /*value*/) { return !kept; }
+bool is_last(const std::optional<Value>& /*kept*/, ValueView /*value*/) { return true; }
+
 // Keeps one of the values. `replaces` decides between the kept one, if any, and a new one.
 template <bool (*replaces)(const std::optional<Value>& kept, ValueView value)>
 class ChoiceAccumulator final : public Accumulator {
@@ -41,6 +44,7 @@ class ChoiceAccumulator final : public Accumulator {
     if (replaces(kept_, value)) kept_.emplace(value.is_missing() ? document::null_value : value);
     return {};
   }
+  bool is_saturated() const override { return replaces == is_first && kept_; }
   Value get_result() const override { return kept_.value_or(Value::make_null()); }
   std::size_t get_memory_bytes() const override {
     return sizeof(*this) + (kept_ ? kept_->view().payload().size() : 0);
@@ -49,9 +53,6 @@ class ChoiceAccumulator final : public Accumulator {
  private:
   std::optional<Value> kept_;
 };
-
-bool is_first(const std::optional<Value>& kept, ValueView /*value*/) { return !kept; }
-bool is_last(const std::optional<Value>& /*kept*/, ValueView /*value*/) { return true; }
 
 template <int replacing_order>
 bool is_more_extreme(const std::optional<Value>& kept, ValueView value) {

@@ -14,6 +14,8 @@ class Accumulator {
   virtual ~Accumulator() = default;
 
   virtual Status add_value(ValueView value) = 0;
+  // True if no further value can change the result, so that its operand is not evaluated.
+  virtual bool is_saturated() const { return false; }
   virtual Value get_result() const = 0;
   // The state that a shard sends, and how the router combines such states. By default the state is
   // the result, and it is added like a value.

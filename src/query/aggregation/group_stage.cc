@@ -43,6 +43,7 @@ class GroupStage final : public Stage {
          index < group.accumulators.size() && memory_bytes_ <= memory_limit_bytes_; ++index) {
       const GroupField& field = specification_.fields[index];
       Accumulator& accumulator = *group.accumulators[index];
+      if (accumulator.is_saturated()) continue;
       ASSIGN_OR_RETURN(const ValueView value, evaluate_expression(field.input, document, storage));
       memory_bytes_ -= accumulator.get_memory_bytes();
       RETURN_IF_ERROR(specification_.merges_states ? accumulator.merge_state(value)

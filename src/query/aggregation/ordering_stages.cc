@@ -6,6 +6,7 @@
 
 #include "document/builder.h"
 #include "query/aggregation/stage.h"
+#include "query/arithmetic.h"
 #include "query/random.h"
 #include "query/sort.h"
 
@@ -127,11 +128,12 @@ Result<std::int64_t> parse_sample_size(ValueView operand) {
       return make_error(ErrorCode{28748}, "unrecognized option to $sample: {}", name);
     if (!size.is_number())
       return make_error(ErrorCode{28746}, "the size of $sample must be a number");
-    if (size.to_int64() < 0) return make_error(ErrorCode{28747}, "the size of $sample is negative");
+    if (coerce_to_int64(size) < 0)
+      return make_error(ErrorCode{28747}, "the size of $sample is negative");
   }
   if (operand.as_document().empty())
     return make_error(ErrorCode{28749}, "$sample must specify a size");
-  return operand.as_document().get("size").to_int64();
+  return coerce_to_int64(operand.as_document().get("size"));
 }
 
 }  // namespace

@@ -193,6 +193,10 @@ Result<Value> compute_is_subset(const Arguments& arguments) {
 }
 
 Result<Value> compute_set_equality(const Arguments& arguments) {
+  for (std::size_t index = 0; index < arguments.size(); ++index) {
+    if (arguments.is_constant(index) && !arguments[index].is_array())
+      return arguments.make_argument_error(5887502, "arrays", arguments[index]);
+  }
   for (const ValueView array : arguments) {
     if (!array.is_array()) return arguments.make_argument_error(17044, "arrays", array);
     if (!is_subset(array, arguments[0]) || !is_subset(arguments[0], array)) {
@@ -220,7 +224,11 @@ constexpr auto operators = std::to_array<Operator>({
     define_operator("$setIntersection", compute_intersection, 0, Operator::any_count),
     define_operator("$setDifference", compute_difference, 2, 2),
     define_operator("$setIsSubset", compute_is_subset, 2, 2),
-    define_operator("$setEquals", compute_set_equality, 2, Operator::any_count),
+    {.name = "$setEquals",
+     .compute = compute_set_equality,
+     .min_count = 2,
+     .max_count = Operator::any_count,
+     .wrong_count_code = 17045},
 });
 
 }  // namespace

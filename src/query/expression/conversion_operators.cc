@@ -150,17 +150,26 @@ Result<Value> compute_is_number(const Arguments& arguments) {
   return Value::make_boolean(arguments[0].is_number());
 }
 
+template <BsonType type>
+constexpr Operator define_conversion(std::string_view name) {
+  return {.name = name,
+          .compute = compute_conversion<type>,
+          .min_count = 1,
+          .max_count = 1,
+          .wrong_count_code = 50723};
+}
+
 constexpr auto operators = std::to_array<Operator>({
     define_operator("$type", compute_type, 1, 1),
     define_operator("$isNumber", compute_is_number, 1, 1),
-    define_operator("$toBool", compute_conversion<BsonType::boolean>, 1, 1),
-    define_operator("$toInt", compute_conversion<BsonType::int32>, 1, 1),
-    define_operator("$toLong", compute_conversion<BsonType::int64>, 1, 1),
-    define_operator("$toDouble", compute_conversion<BsonType::float64>, 1, 1),
-    define_operator("$toDecimal", compute_conversion<BsonType::decimal128>, 1, 1),
-    define_operator("$toDate", compute_conversion<BsonType::date>, 1, 1),
-    define_operator("$toObjectId", compute_conversion<BsonType::object_id>, 1, 1),
-    define_operator("$toString", compute_conversion<BsonType::string>, 1, 1),
+    define_conversion<BsonType::boolean>("$toBool"),
+    define_conversion<BsonType::int32>("$toInt"),
+    define_conversion<BsonType::int64>("$toLong"),
+    define_conversion<BsonType::float64>("$toDouble"),
+    define_conversion<BsonType::decimal128>("$toDecimal"),
+    define_conversion<BsonType::date>("$toDate"),
+    define_conversion<BsonType::object_id>("$toObjectId"),
+    define_conversion<BsonType::string>("$toString"),
     define_named_operator("$convert", compute_convert,
                           {{{"input", 9}, {"to", 9}, {"onError"}, {"onNull"}}}, 9, 9),
 });

@@ -63,11 +63,10 @@ Result<std::int64_t> get_date(const Arguments& arguments, ValueView value, int c
   return arguments.make_argument_error(15, "a date within 300,000 years", value);
 }
 
-// Returns the day from which bins of `unit` are counted; for weeks, the next start of a week.
-Result<absl::CivilDay> get_first_day(const Arguments& arguments, TimeUnit unit, std::size_t index) {
+// Returns the first day from reference_day on that is the startOfWeek at `index`.
+Result<absl::CivilDay> get_week_start(const Arguments& arguments, std::size_t index) {
   constexpr auto names = std::to_array<std::string_view>(
       {"saturday", "sunday", "monday", "tuesday", "wednesday", "thursday", "friday"});
-  if (!unit.is_week()) return reference_day;
   if (!arguments.is_given(index)) return reference_day + 1;
   if (!arguments[index].is_string())
     return arguments.make_argument_error(5439015, "a string", arguments[index]);
@@ -77,6 +76,28 @@ Result<absl::CivilDay> get_first_day(const Arguments& arguments, TimeUnit unit, 
       return reference_day + static_cast<int>(day);
   }
   return arguments.make_argument_error(5439016, "a day of the week", arguments[index]);
+}
+
+// Returns the day from which bins of `unit` are counted.
+Result<absl::CivilDay> get_first_day(const Arguments& arguments, TimeUnit unit, std::size_t index) {
+  if (unit.is_week()) return get_week_start(arguments, index);
+  return reference_day;
+}
+
+// For $dateDiff and $dateTrunc. Their last argument, startOfWeek, counts only if the unit is a week
+// or if it is a constant, which must then be valid.
+Result<bool> has_null_result(const Arguments& arguments, ValueView unit_name) {
+  const std::size_t last_index = arguments.size() - 1;
+  if (arguments.is_constant(last_index) && !arguments[last_index].is_nullish())
+    RETURN_IF_ERROR(get_week_start(arguments, last_index));
+  if (arguments.is_constant(last_index) ||
+      (unit_name.is_string() && unit_name.as_string() == "week")) {
+    return arguments.has_nullish();
+  }
+  for (std::size_t index = 0; index < last_index; ++index) {
+    if (arguments.is_given(index) && arguments[index].is_nullish()) return true;
+  }
+  return false;
 }
 
 // Returns the number of whole units from the start of `first_day` to `unix_ms`.
@@ -173,7 +194,8 @@ Result<Value> compute_add(const Arguments& arguments) {
 
 // The arguments are startDate, endDate, unit, timezone and startOfWeek.
 Result<Value> compute_difference(const Arguments& arguments) {
-  if (arguments.has_nullish()) return Value::make_null();
+  ASSIGN_OR_RETURN(const bool is_null, has_null_result(arguments, arguments[2]));
+  if (is_null) return Value::make_null();
   ASSIGN_OR_RETURN(const TimeZone zone, get_zone(arguments, 3));
   ASSIGN_OR_RETURN(const TimeUnit unit, get_unit(arguments, arguments[2]));
   ASSIGN_OR_RETURN(const absl::CivilDay first_day, get_first_day(arguments, unit, 4));
@@ -188,7 +210,8 @@ Result<Value> compute_difference(const Arguments& arguments) {
 
 // The arguments are date, unit, binSize, timezone and startOfWeek.
 Result<Value> compute_truncation(const Arguments& arguments) {
-  if (arguments.has_nullish()) return Value::make_null();
+  ASSIGN_OR_RETURN(const bool is_null, has_null_result(arguments, arguments[1]));
+  if (is_null) return Value::make_null();
   ASSIGN_OR_RETURN(const TimeZone zone, get_zone(arguments, 3));
   ASSIGN_OR_RETURN(const TimeUnit unit, get_unit(arguments, arguments[1]));
   ASSIGN_OR_RETURN(const absl::CivilDay first_day, get_first_day(arguments, unit, 4));
@@ -211,7 +234,8 @@ constexpr Operator define_field_operator(std::string_view name) {
           .min_count = 1,
           .max_count = 1,
           .parameters = {{{"date", 40539}, {"timezone"}}},
-          .unknown_parameter_code = 40535};
+          .unknown_parameter_code = 40535,
+          .wrong_count_code = 40536};
 }
 
 constexpr std::array<Parameter, 5> add_parameters{

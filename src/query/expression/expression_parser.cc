@@ -33,13 +33,14 @@ Result<Expression> fold_constants(Expression expression, const QueryContext& con
   return std::move(value).error();
 }
 
-Status validate_variable_name(std::string_view name) {
+// Only the names of system variables, which a query may read but not define, start in upper case.
+Status validate_variable_name(std::string_view name, bool allows_system_variable = false) {
   const auto is_name_byte = [](unsigned char byte) {
     return std::isalnum(byte) != 0 || byte == '_' || byte >= 0x80;
   };
   const auto first = static_cast<unsigned char>(name.empty() ? 0 : name.front());
-  if ((std::islower(first) != 0 || first >= 0x80) && std::ranges::all_of(name, is_name_byte))
-    return {};
+  const bool is_letter = (allows_system_variable ? std::isalpha(first) : std::islower(first)) != 0;
+  if ((is_letter || first >= 0x80) && std::ranges::all_of(name, is_name_byte)) return {};
   return make_error(ErrorCode::failed_to_parse, "'{}' is not a valid user variable name", name);
 }
 
@@ -79,8 +80,7 @@ Result<std::vector<ValueView>> get_argument_values(const Operator& definition, V
   }
   if (values.size() >= definition.min_count && values.size() <= definition.max_count) return values;
   int code = definition.min_count == definition.max_count ? 16020 : 28667;
-  if (definition.name == "$ifNull") code = 1257300;
-  if (definition.name == "$setEquals") code = 17045;
+  if (definition.wrong_count_code != 0) code = definition.wrong_count_code;
   return make_error(ErrorCode{code}, "Expression {} does not take {} arguments", definition.name,
                     values.size());
 }
@@ -133,16 +133,17 @@ class ExpressionParser {
                                                         : document::PathSplit{"CURRENT", text};
     if (path) RETURN_IF_ERROR(validate_field_path(*path));
     Expression expression{.kind = Kind::variable_path, .path = std::string(path.value_or(""))};
-    if (variable == "CURRENT" || variable == "ROOT") {
-      reads_document_ = true;
-      expression.kind = Kind::field_path;
-      return expression;
-    }
     const auto bound = std::find(bound_names_.rbegin(), bound_names_.rend(), variable);
     if (bound != bound_names_.rend()) {
       expression.slot = static_cast<std::size_t>(bound_names_.rend() - bound - 1);
       return expression;
     }
+    if (variable == "CURRENT" || variable == "ROOT") {
+      reads_document_ = true;
+      expression.kind = Kind::field_path;
+      return expression;
+    }
+    RETURN_IF_ERROR(validate_variable_name(variable, /*allows_system_variable=*/true));
     ASSIGN_OR_RETURN(const Value value, get_command_variable(variable));
     Scope scope{.variables = {value.view()}};
     ASSIGN_OR_RETURN(const Value field, evaluate_value(expression, scope));
@@ -255,7 +256,9 @@ class ExpressionParser {
       names = {values[2].is_string() ? values[2].as_string() : default_name};
       inputs = {values[1], values.size() > 3 ? values[3] : ValueView()};
     }
-    for (const std::string_view name : names) RETURN_IF_ERROR(validate_variable_name(name));
+    for (const std::string_view name : names) {
+      RETURN_IF_ERROR(validate_variable_name(name, /*allows_system_variable=*/name == "CURRENT"));
+    }
     RETURN_IF_ERROR(parse_children(call, inputs));
     bound_names_.insert(bound_names_.end(), names.begin(), names.end());
     RETURN_IF_ERROR(parse_children(call, values.first(1)));

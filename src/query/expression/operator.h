@@ -45,6 +45,9 @@ class Arguments {
   bool is_given(std::size_t index) const {
     return index < size() && call_.children[index].kind != Expression::Kind::omitted;
   }
+  bool is_constant(std::size_t index) const {
+    return call_.children[index].kind == Expression::Kind::constant;
+  }
   // True if a given argument is null, undefined or missing.
   bool has_nullish() const;
 
@@ -76,6 +79,8 @@ struct Operator {
   std::array<Parameter, 5> parameters{};
   int not_document_code = 0;
   int unknown_parameter_code = 0;
+  // For a number of arguments outside [min_count, max_count]. Zero: the usual code.
+  int wrong_count_code = 0;
 };
 
 constexpr Operator define_operator(std::string_view name, decltype(Operator::compute) compute,

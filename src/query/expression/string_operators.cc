@@ -80,7 +80,8 @@ Result<Value> compute_byte_substring(const Arguments& arguments) {
   // MongoDB treats a decimal outside the range of int64 as a negative number.
   const auto to_integer = [](ValueView number) {
     const std::optional<std::int64_t> integer = truncate_to_int64(number);
-    return number.type() == BsonType::decimal128 ? integer.value_or(-1) : integer;
+    if (number.type() != BsonType::decimal128) return integer;
+    return std::optional(integer ? coerce_to_int64(number) : -1);
   };
   const std::optional<std::int64_t> start = to_integer(arguments[1]);
   const std::optional<std::int64_t> length = to_integer(arguments[2]);
@@ -233,11 +234,19 @@ Result<Value> compute_regex_match(const Arguments& arguments) {
   }
   if (!input.is_string() && !input.is_nullish())
     return arguments.make_argument_error(51104, "a string", input);
-  if (input.is_nullish() || regex.is_nullish()) return Value::make_boolean(false);
-  ASSIGN_OR_RETURN(
-      const Regex compiled,
-      Regex::compile(is_literal ? regex.get_regex_pattern() : regex.as_string(), letters));
-  ASSIGN_OR_RETURN(const bool is_match, compiled.matches(input.as_string()));
+  if (regex.is_nullish()) return Value::make_boolean(false);
+  const std::string_view pattern = is_literal ? regex.get_regex_pattern() : regex.as_string();
+  if (pattern.find('\0') != not_found)
+    return arguments.make_argument_error(51109, "a regex without null bytes", regex);
+  if (letters.find('\0') != not_found)
+    return arguments.make_argument_error(51110, "options without null bytes", options);
+  Result<Regex> compiled = Regex::compile(pattern, letters);
+  if (!compiled.ok()) {
+    if (compiled.error().code == ErrorCode{51091}) compiled.error().code = ErrorCode{51111};
+    return std::move(compiled).error();
+  }
+  if (input.is_nullish()) return Value::make_boolean(false);
+  ASSIGN_OR_RETURN(const bool is_match, compiled->matches(input.as_string()));
   return Value::make_boolean(is_match);
 }
 

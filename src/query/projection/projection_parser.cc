@@ -2,6 +2,7 @@
 #include <limits>
 
 #include "document/path.h"
+#include "query/arithmetic.h"
 #include "query/projection/projection_tree.h"
 
 namespace waybill::query {
@@ -12,7 +13,7 @@ using Mode = ProjectionTree::Mode;
 
 std::int64_t to_saturated_int32(ValueView number) {
   using Limits = std::numeric_limits<std::int32_t>;
-  return std::clamp<std::int64_t>(number.to_int64(), Limits::min(), Limits::max());
+  return std::clamp<std::int64_t>(coerce_to_int64(number), Limits::min(), Limits::max());
 }
 
 // Returns nothing if `operand` is not find's form of $slice; it can still be the expression.
@@ -26,7 +27,7 @@ std::optional<ProjectionNode> parse_slice(ValueView operand) {
   if (!operand.is_array() || operand.as_document().count_fields() != 2) return std::nullopt;
   const ValueView start = document::get_array_element(operand.as_document(), 0);
   const ValueView count = document::get_array_element(operand.as_document(), 1);
-  if (!start.is_number() || !count.is_number() || count.to_int64() <= 0) return std::nullopt;
+  if (!start.is_number() || !count.is_number() || coerce_to_int64(count) <= 0) return std::nullopt;
   return ProjectionNode{.kind = Kind::slice,
                         .slice_start = to_saturated_int32(start),
                         .slice_count = to_saturated_int32(count)};

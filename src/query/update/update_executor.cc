@@ -237,6 +237,11 @@ class UpdateExecutor {
       return apply_operator(leaf, leaf.name, current, input_, output_);
     }
     ASSIGN_OR_RETURN(const ValueView source, find_rename_source(leaf));
+    if (leaf.name == "_id" && !source.is_missing() && !current.is_missing() &&
+        current.payload().data() == input_.document.get("_id").payload().data()) {
+      return make_error(ErrorCode::immutable_field,
+                        "$rename of '{}' would replace the immutable field '_id'", leaf.path);
+    }
     output_.append_value(leaf.name, source.is_missing() ? current : source);
     return {};
   }

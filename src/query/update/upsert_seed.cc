@@ -18,10 +18,6 @@ struct SeedNode {
   std::map<std::string_view, SeedNode> children;
 };
 
-bool has_expression(const MatchNode& node) {
-  return node.kind == MatchKind::expression || std::ranges::any_of(node.children, has_expression);
-}
-
 Status add_equality(SeedNode& root, const MatchNode& equality) {
   SeedNode* node = &root;
   int depth = 0;
@@ -62,10 +58,6 @@ void write_seed_fields(const SeedNode& node, document::Builder& output) {
 
 Result<std::string> build_upsert_seed(DocumentView filter, bool seeds_only_id) {
   ASSIGN_OR_RETURN(const MatchNode root, parse_filter_for_planning(filter));
-  if (has_expression(root)) {
-    return make_error(ErrorCode::query_feature_not_allowed,
-                      "$expr is not allowed in the query predicate for an upsert");
-  }
   SeedNode seed;
   for (const MatchNode& predicate : get_conjuncts(root)) {
     if (predicate.kind != MatchKind::equal) continue;

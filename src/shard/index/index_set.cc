@@ -18,8 +18,8 @@ bool has_hint(ValueView hint) {
   return !hint.is_missing() && !(hint.is_document() && hint.as_document().empty());
 }
 
-ValueView get_natural_direction(ValueView hint) {
-  return hint.is_document() ? hint.as_document().get("$natural") : ValueView();
+bool is_natural_hint(ValueView hint) {
+  return hint.is_document() && hint.as_document().get("$natural").to_exact_int64() == 1;
 }
 
 bool is_usable(const Index& index, const PlanRequest& request) {
@@ -92,7 +92,7 @@ Result<IndexSet> IndexSet::compile(const routing::CollectionMetadata& metadata) 
 }
 
 Result<const Index*> IndexSet::resolve_hint(const PlanRequest& request) const {
-  if (get_natural_direction(request.hint).is_number()) return nullptr;
+  if (is_natural_hint(request.hint)) return nullptr;
   const auto selected = query::find_index(request.hint, specifications_);
   if (!selected.ok()) return Error{ErrorCode::index_not_found, selected.error().message};
   if (const std::optional<std::size_t> position = *selected) {
@@ -126,11 +126,7 @@ Result<ScanPlan> IndexSet::plan_scan(const PlanRequest& request) const {
     return plan;
   }
   const query::WorkBudget budget;
-  const ValueView natural_direction = get_natural_direction(request.hint);
-  ASSIGN_OR_RETURN(const query::Sort sort,
-                   query::Sort::compile(natural_direction.is_number() && request.sort.empty()
-                                            ? request.hint.as_document()
-                                            : request.sort));
+  ASSIGN_OR_RETURN(const query::Sort sort, query::Sort::compile(request.sort));
   const bool needs_filter = !indexes_.empty() || request.explain || !sort.empty();
   ASSIGN_OR_RETURN(
       const query::MatchNode filter,
@@ -138,7 +134,7 @@ Result<ScanPlan> IndexSet::plan_scan(const PlanRequest& request) const {
   const IndexPlanner planner(filter, sort);
   // A router sends each window of keys with this hint.
   ScoredPlan best =
-      planner.plan_key_scan(pattern_, natural_direction.is_number(), request.allows_reversal);
+      planner.plan_key_scan(pattern_, is_natural_hint(request.hint), request.allows_reversal);
   const bool has_key_bounds = best.score.selectivity > 0 || best.score.provides_sort;
   if (request.required_index_id.value_or(0) != 0) {
     const auto index = std::ranges::find(indexes_, *request.required_index_id, &Index::get_id);
