@@ -261,6 +261,7 @@ Task<Status> restore_backup(ClusterAccess cluster, const std::string& directory,
   for (const std::string& name : manifest.database_names()) {
     messages::EnableShardingRequest request;
     request.set_database(name);
+    request.set_is_restore(true);
     CO_RETURN_IF_ERROR(co_await run_command(cluster, methods::enable_sharding, request));
   }
   for (const CollectionBackup& backup : manifest.collections()) {

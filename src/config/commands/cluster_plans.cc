@@ -1,5 +1,7 @@
 #include "config/commands/cluster_plans.h"
 
+#include <absl/strings/match.h>
+
 #include <algorithm>
 #include <map>
 
@@ -143,6 +145,27 @@ Plan plan_shard_removal(const Catalog& catalog, std::string_view name,
   return change;
 }
 
+Status check_database_case(const Catalog& catalog, std::string_view database) {
+  if (catalog.databases.contains(database)) return {};
+  const auto check_name = [database](std::string_view name) -> Status {
+    if (name == database ||
+        !absl::EqualsIgnoreCase({name.data(), name.size()}, {database.data(), database.size()}))
+      return {};
+    return make_error(ErrorCode{13297},
+                      "cannot create database '{}': it differs only in case from '{}', which "
+                      "exists until dropDatabase",
+                      database, name);
+  };
+  for (const auto& [name, record] : catalog.databases) RETURN_IF_ERROR(check_name(name));
+  // A rename creates its target's database when it ends.
+  for (const auto& [name, collection] : catalog.collections) {
+    if (collection.record.state() != CollectionRecord::RENAMING) continue;
+    RETURN_IF_ERROR(
+        check_name(messages::get_database_part(collection.record.rekeyed_metadata().name())));
+  }
+  return {};
+}
+
 Result<ShardId> assign_primary_shard(const Catalog& catalog, std::string_view database,
                                      CatalogChange& change) {
   if (const auto found = catalog.databases.find(database); found != catalog.databases.end()) {
@@ -156,6 +179,7 @@ Result<ShardId> assign_primary_shard(const Catalog& catalog, std::string_view da
 
 Plan plan_database_creation(const Catalog& catalog,
                             const messages::EnableShardingRequest& request) {
+  if (!request.is_restore()) RETURN_IF_ERROR(check_database_case(catalog, request.database()));
   CatalogChange change;
   if (request.primary_shard().empty()) {
     RETURN_IF_ERROR(assign_primary_shard(catalog, request.database(), change));

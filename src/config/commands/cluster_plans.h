@@ -28,6 +28,9 @@ Status require_shards(const Catalog& catalog);
 Plan plan_shard_removal(const Catalog& catalog, std::string_view name,
                         messages::RemoveShardReply& reply);
 
+// Fails if `database` is new, and its name differs only in case from that of another.
+Status check_database_case(const Catalog& catalog, std::string_view database);
+
 // Returns the primary shard of `database`. If it has no record, adds one to `change`.
 Result<ShardId> assign_primary_shard(const Catalog& catalog, std::string_view database,
                                      CatalogChange& change);

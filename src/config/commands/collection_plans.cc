@@ -64,6 +64,7 @@ Plan start_incarnation(const Catalog& catalog, CollectionMetadata metadata,
                        std::vector<std::string> split_keys, HybridTime now) {
   RETURN_IF_ERROR(validate_collection_name(metadata.name()));
   RETURN_IF_ERROR(require_no_rename_to(catalog, metadata.name()));
+  RETURN_IF_ERROR(check_database_case(catalog, messages::get_database_part(metadata.name())));
   CatalogChange change;
   ASSIGN_OR_RETURN(
       const ShardId primary_shard,

@@ -46,6 +46,19 @@ TEST_F(CollectionPlansTest, DropAbortsMigrationsAndNamesTheirRecipient) {
   EXPECT_TRUE(is_deferral(plan_creation(catalog_, name, HybridTime{})));
 }
 
+TEST_F(CollectionPlansTest, OnlyARestoreCreatesDatabasesThatDifferOnlyInCase) {
+  messages::EnableShardingRequest request;
+  request.set_database("depot");
+  commit_plan(plan_database_creation(catalog_, request));
+  request.set_database("Depot");
+  EXPECT_EQ(plan_database_creation(catalog_, request).error().code, ErrorCode{13297});
+  EXPECT_EQ(plan_creation(catalog_, "Depot.scans", HybridTime{}).error().code, ErrorCode{13297});
+  request.set_is_restore(true);
+  commit_plan(plan_database_creation(catalog_, request));
+  EXPECT_TRUE(plan_creation(catalog_, "Depot.scans", HybridTime{}).ok());
+  EXPECT_TRUE(plan_creation(catalog_, "depot.scans", HybridTime{}).ok());
+}
+
 TEST_F(CollectionPlansTest, OnlyItsResetRegistersTheSuccessorOfAShardWithoutIdentifier) {
   CatalogChange change;
   messages::ShardRecord& shard = *change.add_shards() = catalog_.shards.begin()->second;
