@@ -117,6 +117,10 @@ void expect_insert_despite_dropped_shard_key(const std::string& tags) {
     reply.set_delta(map.SerializeAsString());
     return reply;
   };
+  cluster.get_documents = [](const messages::GetRequest& request) -> Result<messages::GetReply> {
+    EXPECT_EQ(request.header().incarnation(), 1);
+    return make_shard_error(ErrorCode::stale_routing, false);
+  };
   const std::string reply =
       cluster.run_command("{'insert': 'parcels', 'documents': [{'_id': 1, 'tags': " + tags + "}]}");
   EXPECT_EQ(get_number(reply, "n"), 1);

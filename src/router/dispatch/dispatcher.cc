@@ -145,6 +145,7 @@ void Dispatcher::fill_header(const routing::RoutingTable& table, ShardId shard,
   const Duration queue_timeout = (attempt_deadline_ - attempt_start_time_) * 3 / 4;
   header.set_timeout_ms(std::max<std::int64_t>(1, to_milliseconds(queue_timeout)));
   header.set_allows_extension(!context_.request.max_time);
+  header.set_has_max_time(context_.request.max_time.has_value());
   set_router_time(context_, header);
   ShardState* state = context_.services.shards.find_shard(shard);
   header.set_skips_queue(state != nullptr && state->is_full_for_retries() &&

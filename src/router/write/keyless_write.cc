@@ -43,12 +43,18 @@ std::uint64_t make_queue_id(std::string_view collection_name, const WriteStateme
       name.append(get_optional_bytes(statement.sort).substr(0, max_name_bytes)));
 }
 
-void keep_best_match(std::optional<messages::LocateReply>& best,
-                     const messages::LocateReply& reply) {
-  if (!reply.key().empty() && (!best || std::tie(reply.sort_key(), reply.key()) <
-                                            std::tie(best->sort_key(), best->key()))) {
-    best = reply;
+// Merges `reply` into `best`, whose next_sort_key then covers the other matches of both.
+void keep_best_match(std::optional<messages::LocateReply>& best, messages::LocateReply reply) {
+  if (reply.key().empty()) return;
+  if (!reply.has_next_sort_key()) reply.set_next_sort_key(reply.sort_key());
+  if (!best) {
+    best = std::move(reply);
+    return;
   }
+  if (std::tie(reply.sort_key(), reply.key()) < std::tie(best->sort_key(), best->key()))
+    best->Swap(&reply);
+  if (best->next_sort_key().empty() || reply.sort_key() < best->next_sort_key())
+    best->set_next_sort_key(reply.sort_key());
 }
 
 class KeylessAttempt {
@@ -314,11 +320,12 @@ Task<> KeylessAttempt::wait_for_turn(std::string_view conflict_reason) {
 bool KeylessAttempt::accept_location(const Result<messages::LocateReply>& reply) {
   if (!reply.ok()) {
     Error error = reply.error();
-    const bool is_disk_full = error.code == ErrorCode::out_of_disk_space;
-    if (is_internal_code(error.code) || is_disk_full || error.outcome_unknown ||
+    const bool is_refusal =
+        error.code == ErrorCode::out_of_disk_space || error.code == ErrorCode::max_time_ms_expired;
+    if (is_internal_code(error.code) || is_refusal || error.outcome_unknown ||
         statement_.is_in_doubt) {
-      // The shard has not looked for a record, but this attempt has written nothing.
-      if (is_disk_full) error.outcome_unknown = false;
+      // The shard may have a record, but this attempt has written nothing.
+      if (is_refusal) error.outcome_unknown = false;
       dispatcher_.record_failure(std::move(error));
       return false;
     }
@@ -342,6 +349,7 @@ void KeylessAttempt::set_target(const IntervalSet& intervals, messages::Statemen
   if (statement_error_) *message.mutable_error() = messages::encode_write_error(*statement_error_);
   if (candidate_ && !statement_error_) {
     message.set_key(candidate_->key());
+    message.set_max_sort_key(candidate_->next_sort_key());
   } else {
     message.set_kind(messages::STATEMENT_KIND_NO_MATCH);
     // The record must move with the filter's first key, and an empty key would mean "no key".

@@ -53,7 +53,7 @@ Status compile_statement(const messages::Statement& statement, const query::Quer
     ASSIGN_OR_RETURN(
         const query::Update update,
         query::Update::compile({filter, DocumentView(statement.document()), statement.is_pipeline(),
-                                DocumentView(statement.array_filters())},
+                                DocumentView(statement.array_filters()), statement.is_upsert()},
                                context));
     if (statement.is_multi() && update.is_replacement()) {
       return make_error(ErrorCode::failed_to_parse,
@@ -99,6 +99,8 @@ class WriteExecutor {
   // needs_revalidation_ if it fails with an error that a current table may not give.
   Result<std::optional<ShardId>> target_statement(const CollectionView& view, std::size_t index,
                                                   messages::Statement& message);
+  // Has an owner confirm `view` and sets revalidated_view_, or records the owner's refusal.
+  Task<> revalidate_shard_key(const CollectionView& view);
   // Counts the command as a writer of `key`, and makes it bulk work if that has too many.
   void record_written_key(std::string_view key);
   Task<> send_batches(ShardBatches& batches);
@@ -134,9 +136,8 @@ class WriteExecutor {
   bool needs_revalidation_ = false;
   // Of the filters that this round has parsed, and of their intervals. It bounds the round's time.
   std::size_t planned_bytes_ = 0;
-  // The result of the last revalidation. After one that found no collection, a config follower may
-  // still supply the dropped incarnation's table.
   CollectionView revalidated_view_;
+  std::size_t revalidation_count_ = 0;
 };
 
 Task<Status> WriteExecutor::run_rounds() {
@@ -160,10 +161,7 @@ Task<Status> WriteExecutor::run_rounds() {
     } else if (!batches.empty()) {
       co_await send_batches(batches);
     } else if (needs_revalidation_) {
-      CO_ASSIGN_OR_RETURN(revalidated_view_,
-                          co_await dispatcher_.wait_for_catalog(
-                              CatalogWait::load,
-                              revalidate_collection(context_, context_.request.collection_name)));
+      co_await revalidate_shard_key(view);
     } else if (!command_.statements[first_pending_index_].result) {
       CO_RETURN_IF_ERROR(co_await run_alone(view));
     }
@@ -315,6 +313,22 @@ Result<std::optional<ShardId>> WriteExecutor::target_statement(const CollectionV
   copy_intervals(selection.intervals, *message.mutable_intervals());
   message.set_is_filter_exact(selection.is_exact);
   return parts.front().shard;
+}
+
+// A drop, a rename and a new shard key each make every owner refuse the former table, so one
+// answer suffices. Successive attempts ask different owners, in case one is down.
+Task<> WriteExecutor::revalidate_shard_key(const CollectionView& view) {
+  const std::vector<ShardId> owners = view.table->get_owners();
+  const ShardId shard = owners[revalidation_count_++ % owners.size()];
+  messages::GetRequest request;
+  dispatcher_.fill_header(*view.table, shard, *request.mutable_header());
+  Result<messages::GetReply> reply =
+      co_await dispatcher_.call_primary(messages::shard_methods::get_documents, shard, request);
+  if (reply.ok()) {
+    revalidated_view_ = view;
+  } else {
+    dispatcher_.record_failure(std::move(reply).error());
+  }
 }
 
 void WriteExecutor::record_written_key(std::string_view key) {

@@ -43,6 +43,7 @@ Task<Result<messages::LocateReply>> search_document(WriteCommand& command,
   WriteContext& context = command.get_context();
   const Status syntax = co_await compile_statement(context, statement);
   FirstMatchSearch search(context, statement);
+  const MonotonicTime end_time = command.get_search_end_time();
 
   // The attempt must reach every later owner of the statement's keys, so their fences delay it.
   const std::vector<KeyInterval> intervals = decode_intervals(request.intervals());
@@ -93,6 +94,7 @@ Task<Result<messages::LocateReply>> search_document(WriteCommand& command,
     } else if (std::optional<FirstMatchSearch::Match>& match = *outcome) {
       reply.emplace().set_key(std::move(match->key));
       reply->set_sort_key(std::move(match->sort_key));
+      if (!reply->key().empty()) reply->set_next_sort_key(search.get_next_sort_key());
       const std::string& filter = statement->get_statement().filter();
       reply->set_has_array_field(
           match->document && !filter.empty() &&
@@ -102,7 +104,7 @@ Task<Result<messages::LocateReply>> search_document(WriteCommand& command,
   };
   CO_RETURN_IF_ERROR(co_await command.run_step(access, step));
   while (!reply) {
-    CO_RETURN_IF_ERROR(co_await search.advance());
+    CO_RETURN_IF_ERROR(co_await search.advance(end_time));
     Status status = co_await command.run_step(access, step, search.is_repeating());
     // A search that began again after each move of any range might never end.
     while (!status.ok() && status.error().code == ErrorCode::stale_routing &&

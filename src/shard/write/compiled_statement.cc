@@ -47,7 +47,8 @@ Status CompiledStatement::compile() {
     const query::UpdateStatement update{.filter = filter,
                                         .update = DocumentView(statement.document()),
                                         .is_pipeline = statement.is_pipeline(),
-                                        .array_filters = DocumentView(statement.array_filters())};
+                                        .array_filters = DocumentView(statement.array_filters()),
+                                        .is_upsert = statement.is_upsert()};
     ASSIGN_OR_RETURN(update_, query::Update::compile(update, context_));
   }
   if (!statement.is_filter_exact() && !filter.empty()) {
@@ -60,6 +61,9 @@ Status CompiledStatement::compile() {
   if (!statement.projection().empty()) {
     ASSIGN_OR_RETURN(projection_, query::Projection::compile(DocumentView(statement.projection()),
                                                              filter, context_));
+  }
+  if (!statement.max_sort_key().empty()) {
+    ASSIGN_OR_RETURN(sort_, query::Sort::compile(DocumentView(statement.sort())));
   }
   is_compiled_ = true;
   return {};
@@ -92,7 +96,11 @@ Result<bool> CompiledStatement::match_candidate(const Schema& schema, DocumentVi
       if (!is_indexed) return false;
     }
   }
-  return matcher_.matches(document);
+  if (sort_.empty()) return matcher_.matches(document);
+  ASSIGN_OR_RETURN(const bool is_match, matcher_.matches(document));
+  if (!is_match) return false;
+  ASSIGN_OR_RETURN(const std::string sort_key, sort_.get_sort_key(document));
+  return sort_key <= statement_->max_sort_key();
 }
 
 Result<CompiledStatement::Effect> CompiledStatement::apply_to_match(const Schema& schema,

@@ -7,6 +7,7 @@
 #include "messages/shard.pb.h"
 #include "query/matcher.h"
 #include "query/projection.h"
+#include "query/sort.h"
 #include "query/update.h"
 #include "shard/ownership/schema.h"
 
@@ -60,7 +61,7 @@ class CompiledStatement {
                           HybridTime timestamp, std::int64_t date_ms);
 
  private:
-  // Evaluates the filter and the hint.
+  // Evaluates the filter, the hint and max_sort_key.
   Result<bool> match_candidate(const Schema& schema, document::DocumentView document) const;
   Result<Effect> apply_to_match(const Schema& schema, const storage::Value& document,
                                 Effect effect) const;
@@ -74,6 +75,8 @@ class CompiledStatement {
   bool is_compiled_ = false;
   query::Matcher matcher_;
   query::Projection projection_;
+  // Compiled only for a max_sort_key.
+  query::Sort sort_;
   std::optional<query::Update> update_;
 };
 

@@ -5,6 +5,7 @@
 
 #include "query/work_budget.h"
 #include "runtime/condition.h"
+#include "runtime/interruptible.h"
 
 namespace waybill::shard {
 namespace {
@@ -143,7 +144,24 @@ Result<std::optional<FirstMatchSearch::Match>> FirstMatchSearch::evaluate(
   return std::nullopt;
 }
 
-Task<Status> FirstMatchSearch::advance() {
+std::string FirstMatchSearch::get_next_sort_key() const {
+  if (ranking_.matches.size() > 1) return ranking_.matches[1].sort_key;
+  if (ranking_.discarded_sort_key) return *ranking_.discarded_sort_key;
+  return cursor_->is_complete() ? std::string() : ranking_.matches.front().sort_key;
+}
+
+Task<Status> FirstMatchSearch::advance(MonotonicTime end_time) {
+  // A barrier waits for a majority, so its timeout is no cost of the statement.
+  if (end_time == no_deadline || needs_barrier_) co_return co_await continue_search();
+  std::optional<Status> status;
+  if (context_.runtime.get_monotonic_time() < end_time)
+    status = co_await Interruptible(continue_search(), sleep_until(context_.runtime, end_time));
+  if (status) co_return *std::move(status);
+  co_return make_error(ErrorCode::max_time_ms_expired,
+                       "the search for the document to write exceeded maxTimeMS");
+}
+
+Task<Status> FirstMatchSearch::continue_search() {
   is_deciding_again_ = !undecided_.empty() && !verdicts_.empty();
   if (!undecided_.empty()) {
     co_await decide_in_background();

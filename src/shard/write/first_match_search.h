@@ -32,9 +32,12 @@ class FirstMatchSearch {
   // Returns the outcome in the latest state, or nullopt if `advance` must run first.
   Result<std::optional<Match>> evaluate(WriteBatch& write_batch, const Collection& collection,
                                         const KeyAccess& access);
+  // See LocateReply.next_sort_key. Requires that the last `evaluate` returned a match.
+  std::string get_next_sort_key() const;
   // Reads the next batch, waits for pending writes, or does the work that was too slow for the
-  // step. Must start with no suspension after `evaluate`.
-  Task<Status> advance();
+  // step. Must start with no suspension after `evaluate`. Fails with max_time_ms_expired if it is
+  // still reading or evaluating at `end_time`.
+  Task<Status> advance(MonotonicTime end_time);
   // For a search that continues after the shard has lost keys, whose documents and index entries
   // may then be deleted at any time. The outcome can still be one of them.
   void restrict_intervals(const IntervalSet& owned) {
@@ -74,6 +77,7 @@ class FirstMatchSearch {
   Status merge_matches();
   Result<bool> reload_match(WriteBatch& write_batch, Match& match);
   Task<> decide_in_background();
+  Task<Status> continue_search();
 
   LogContext& context_;
   std::shared_ptr<const CompiledStatement> statement_;

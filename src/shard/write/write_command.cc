@@ -12,6 +12,14 @@ WriteCommand::WriteCommand(WriteContext& context, const messages::RequestHeader&
       query_context_(messages::make_query_context(context.runtime, let_variables)),
       write_batch_(context) {}
 
+MonotonicTime WriteCommand::get_search_end_time() const {
+  // The refusal must reach the router before the deadline.
+  constexpr Duration max_margin = 100ms;
+  const MonotonicTime deadline = get_deadline();
+  if (!header_.has_max_time() || deadline == no_deadline) return no_deadline;
+  return deadline - std::min(max_margin, (deadline - context_.runtime.get_monotonic_time()) / 10);
+}
+
 Result<bool> WriteCommand::run_session_step(const Collection& collection, Step step) {
   RETURN_IF_ERROR(write_batch_.check_primary());
   ASSIGN_OR_RETURN(WriteSession session,

@@ -22,6 +22,8 @@ class WriteCommand {
   WriteContext& get_context() const { return context_; }
   WriteBatch& get_write_batch() { return write_batch_; }
   MonotonicTime get_deadline() const { return get_request_deadline(context_.runtime); }
+  // Returns when a search that starts now must end; see RequestHeader.has_max_time.
+  MonotonicTime get_search_end_time() const;
   const query::QueryContext& get_query_context() const { return query_context_; }
   // See CompiledStatement.
   std::uint64_t compute_filter_seed() const {

@@ -280,6 +280,7 @@ class StatementBatch {
     const std::shared_ptr<CompiledStatement> compiled = get_compiled_statement(Input::match);
     const Status syntax = co_await compile_statement(context_, compiled);
     FirstMatchSearch search(context_, compiled);
+    const MonotonicTime end_time = command_.get_search_end_time();
 
     const auto step = [&](const Collection& collection, WriteSession& session) -> Status {
       ASSIGN_OR_RETURN(const bool is_repeat, answer_from_record(session));
@@ -298,7 +299,7 @@ class StatementBatch {
     };
     CO_RETURN_IF_ERROR(co_await command_.run_step(access, step));
     while (reply_.results_size() == result_count) {
-      CO_RETURN_IF_ERROR(co_await search.advance());
+      CO_RETURN_IF_ERROR(co_await search.advance(end_time));
       CO_RETURN_IF_ERROR(co_await command_.run_step(access, step, search.is_repeating()));
     }
     search.add_profile(reply_);

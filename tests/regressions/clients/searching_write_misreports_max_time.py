@@ -2,7 +2,7 @@
 
 Expected (E4, E5, Q1): code 50, once. The driver instead repeats the search, so the call takes twice
 maxTimeMS. --control runs the same filter as a find, which fails with 50. --reference PORT runs
-against a MongoDB replica set member on that port instead.
+against a MongoDB replica set member on that port instead. `sharded` searches two shards.
 """
 
 import sys
@@ -40,6 +40,9 @@ class FailureRecorder(monitoring.CommandListener):
 
 def check_expiry(parcels, recorder):
     parcels.drop()
+    if "sharded" in sys.argv:
+        admin = parcels.database.client.admin
+        admin.command("shardCollection", parcels.full_name, key={"_id": "hashed"})
     parcels.insert_many([{"_id": index, "step_count": 1000} for index in range(50_000)])
     start_time = time.monotonic()
     try:
@@ -61,7 +64,8 @@ def case():
         port = int(sys.argv[sys.argv.index("--reference") + 1])
         client = MongoClient("127.0.0.1", port, directConnection=True, event_listeners=[recorder])
         return check_expiry(client.tracking.parcels, recorder)
-    with Cluster(shard_count=1, router_count=1, cache_bytes="64MiB") as cluster:
+    shard_count = 2 if "sharded" in sys.argv else 1
+    with Cluster(shard_count=shard_count, router_count=1, cache_bytes="64MiB") as cluster:
         return check_expiry(cluster.connect(event_listeners=[recorder]).tracking.parcels, recorder)
 
 
