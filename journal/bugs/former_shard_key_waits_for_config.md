@@ -1,4 +1,4 @@
-# A map from before `shardCollection` needs the config service (open)
+# A map from before `shardCollection` needs the config service
 
 **Found by** a tester of replication and routing (a model).
 
@@ -8,7 +8,6 @@ The manual's list of such requests lacked this one.
 **Cause:** A shard's refusal carries recent changes of ranges, but not a new shard key or the whole map that goes with
 it.
 
-**Fix:** None; the manual now lists it. The insert is refused before anything changes. Serving it would need every shard
-to keep the whole map.
+**Decision:** A stated limit. The insert is refused before anything changes. Serving it would need every shard to keep the whole map.
 
-**Tests:** `tests/regressions/routing/unlisted_waits_in_config_outage.py sharded`, expected to fail.
+**Tests:** `tests/regressions/routing/unlisted_waits_in_config_outage.py sharded`.

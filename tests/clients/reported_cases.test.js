@@ -36,6 +36,45 @@ function assertReplyMatches(actual, expected, field = 'reply') {
   }
 }
 
+test('$natural order is accepted for a plain scan, and refused in reverse', async () => {
+  const scans = client.db('reported').collection('natural');
+  await scans.insertMany([...'cab'].map((_id) => ({ _id })));
+  for (const option of ['sort', 'hint']) {
+    assert.equal((await scans.find({}, { [option]: { $natural: 1 } }).toArray()).length, 3);
+    if (process.env.WAYBILL_TEST_SERVER === 'mongodb') continue;
+    const options = { [option]: { $natural: -1 } };
+    await assert.rejects(scans.findOne({}, options), { code: 115 });
+    await assert.rejects(scans.findOneAndDelete({}, options), { code: 115 });
+  }
+});
+
+test('two databases cannot differ only in case', async () => {
+  await client.db('hubs').collection('scans').insertOne({});
+  await client.db('reported').collection('source').insertOne({});
+  const admin = client.db('admin');
+  const refusal = { code: 13297 };
+  await assert.rejects(client.db('Hubs').collection('scans').insertOne({}), refusal);
+  await assert.rejects(admin.command({ enableSharding: 'HUBS' }), refusal);
+  await assert.rejects(
+    admin.command({ renameCollection: 'reported.source', to: 'Hubs.a' }),
+    refusal,
+  );
+  await client.db('hubs').dropDatabase();
+  await client.db('Hubs').collection('scans').insertOne({});
+});
+
+test('$collStats counts the reads and the writes of a collection', async () => {
+  const scans = (await cluster.connect({ router: 0 })).db('reported').collection('latencies');
+  const getLatencies = async () =>
+    (await scans.aggregate([{ $collStats: { latencyStats: {} } }]).next()).latencyStats;
+  await scans.insertOne({ _id: 1 });
+  const initial = await getLatencies();
+  await scans.updateOne({ _id: 1 }, { $set: { kg: 1 } });
+  const final = await getLatencies();
+  assert.equal(final.writes.ops, initial.writes.ops + 1);
+  assert.ok(final.writes.latency > initial.writes.latency);
+});
+
 for (const shardKey of [undefined, { _id: 1 }, { _id: 'hashed' }]) {
   describe(shardKey ? `shard key ${JSON.stringify(shardKey)}` : 'unsharded', () => {
     for (const { name, setup, command, expected } of cases) {
@@ -47,7 +86,10 @@ for (const shardKey of [undefined, { _id: 1 }, { _id: 'hashed' }]) {
           const middles = shardKey._id === 1 ? [{ _id: 3 }, { _id: 'RV-5' }] : [];
           await createShardedCollection(client, `reported.${step.drop}`, shardKey, middles);
         }
-        assertReplyMatches(await database.command(command, { promoteValues: false }), expected);
+        const reply = await database
+          .command(command, { promoteValues: false })
+          .catch((error) => error.errorResponse ?? Promise.reject(error));
+        assertReplyMatches(reply, expected);
       });
     }
   });

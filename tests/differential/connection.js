@@ -102,12 +102,21 @@ export class Connection {
   }
 
   /**
+   * Runs a command, and leaves its cursor open.
+   * @param {import('mongodb').Document} command
+   * @returns {Promise<Map<string, Decoded>>}
+   */
+  async runFirstBatch(command) {
+    return decodeValue(3, await this.#sendCommand(command));
+  }
+
+  /**
    * Runs a command. The batches of a cursor are joined in the reply's field `documents`.
    * @param {import('mongodb').Document} command
    * @returns {Promise<Map<string, Decoded>>}
    */
   async runCommand(command) {
-    const reply = decodeValue(3, await this.#sendCommand(command));
+    const reply = await this.runFirstBatch(command);
     const cursor = reply.get('cursor');
     if (!cursor) return reply;
     const documents = cursor.get('firstBatch') ?? cursor.get('nextBatch');

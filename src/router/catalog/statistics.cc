@@ -43,11 +43,28 @@ Task<std::optional<ShardSizes>> request_sizes(Context& context, Dispatcher& disp
   co_return sizes;
 }
 
+// Returns the addresses of the shard's members, which unlike its primary outlast a failover.
+std::string format_hosts(Services& services, ShardId shard) {
+  const ShardState* state = services.shards.find_shard(shard);
+  CHECK(state != nullptr, "shard_id={} has answered, but is unknown", shard);
+  std::string hosts;
+  for (const replication::Member& member : state->client->get_replica_set().members())
+    hosts.append(hosts.empty() ? "" : ",").append(member.address());
+  return hosts;
+}
+
 Task<Result<Documents>> run_collection_statistics_stage(Context& context, DocumentView options) {
   const std::string& name = context.request.collection_name;
   Arguments arguments("$collStats", options);
   const ValueView storage_options = arguments.get_typed_value("storageStats", BsonType::document);
-  const bool includes_count = !arguments.get_value("count").is_missing();
+  const ValueView count_options = arguments.get_typed_value("count", BsonType::document);
+  const ValueView latency_options = arguments.get_typed_value("latencyStats", BsonType::document);
+  if (!arguments.get_value("queryExecStats").is_nullish())
+    co_return make_unsupported_error("option '$collStats.queryExecStats'");
+  CO_RETURN_IF_ERROR(Arguments("$collStats.count", count_options.as_document()).finish());
+  Arguments latency_arguments("$collStats.latencyStats", latency_options.as_document());
+  latency_arguments.refuse_booleans({"histograms"});
+  CO_RETURN_IF_ERROR(latency_arguments.finish());
   Arguments storage_arguments("$collStats.storageStats", storage_options.as_document());
   const std::int64_t scale = read_scale(storage_arguments);
   CO_RETURN_IF_ERROR(storage_arguments.finish());
@@ -61,13 +78,19 @@ Task<Result<Documents>> run_collection_statistics_stage(Context& context, Docume
     document::Builder builder;
     builder.append_string("ns", name)
         .append_string("shard", context.services.shards.get_shard_name(shard))
+        .append_string("host", format_hosts(context.services, shard))
         .append_date("localTime", context.services.get_unix_ms());
+    if (!latency_options.is_missing()) {
+      context.services.monitor.get_collection_latencies().append_totals(
+          builder.begin_document("latencyStats"), name, shard);
+      builder.end_nested();
+    }
     if (!storage_options.is_missing()) {
       append_storage_statistics(builder.begin_document("storageStats"), size,
                                 &catalog.collections(0).metadata(), scale);
       builder.end_nested();
     }
-    if (includes_count) builder.append_integer("count", size.count);
+    if (!count_options.is_missing()) builder.append_integer("count", size.count);
     documents.push_back(builder.finish());
   }
   co_return documents;

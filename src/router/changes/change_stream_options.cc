@@ -80,15 +80,17 @@ Result<ChangeStreamOptions> read_change_stream_options(Context& context, ValueVi
   result.is_resumed =
       result.start && options.as_document().get("startAtOperationTime").is_missing();
   const bool is_cluster_wide = arguments.get_boolean("allChangesForCluster");
-  const std::string_view full_document = arguments.get_string("fullDocument");
-  const std::string_view before_change = arguments.get_string("fullDocumentBeforeChange");
-  arguments.refuse_fields({"showExpandedEvents"});
+  const std::string_view full_document = arguments.get_choice(
+      "fullDocument", {"default", "updateLookup", "whenAvailable", "required"});
+  const std::string_view before_change =
+      arguments.get_choice("fullDocumentBeforeChange", {"off", "whenAvailable", "required"});
+  arguments.refuse_booleans({"showExpandedEvents"});
   RETURN_IF_ERROR(arguments.finish());
   result.looks_up_updates = full_document == "updateLookup";
-  if (!result.looks_up_updates && !full_document.empty() && full_document != "default") {
+  if (!result.looks_up_updates && full_document != "default") {
     return make_unsupported_error(fmt::format("fullDocument: \"{}\"", full_document));
   }
-  if (!before_change.empty() && before_change != "off") {
+  if (before_change != "off") {
     return make_unsupported_error("fullDocumentBeforeChange");
   }
   if (context.request.read.preference == ReadPreference::secondary) {

@@ -33,7 +33,12 @@ std::uint64_t consume_digits(std::string_view& text, std::size_t digit_count) {
 
 Result<ResumeToken> ResumeToken::parse(document::DocumentView token) {
   const document::ValueView data = token.get("_data");
-  const std::string_view text = data.is_string() ? data.as_string() : "";
+  if (!data.is_string())
+    return make_error(ErrorCode{40647}, "a resume token must have the string field _data");
+  const std::string_view text = data.as_string();
+  if (text.empty() || text.size() % 2 != 0 ||
+      text.find_first_not_of("0123456789ABCDEFabcdef") != std::string_view::npos)
+    return make_error(ErrorCode::failed_to_parse, "the _data of a resume token is not hexadecimal");
   const document::ValueView history = token.get("_history");
   const std::string_view history_text = history.is_string() ? history.as_string() : "";
   std::string_view rest = text;

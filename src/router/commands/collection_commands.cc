@@ -1,6 +1,7 @@
 #include <map>
 
 #include "messages/collection_metadata.h"
+#include "query/arithmetic.h"
 #include "query/index_specification.h"
 #include "router/auth/auth.h"
 #include "router/catalog/catalog_documents.h"
@@ -75,10 +76,18 @@ Task<Status> run_create(Context& context) {
                            "clusteredIndex", "expireAfterSeconds", "changeStreamPreAndPostImages",
                            "encryptedFields", "storageEngine", "indexOptionDefaults"});
   arguments.refuse_collation();
+  if (const ValueView collation = arguments.get_value("collation"); collation.is_document()) {
+    Arguments fields("create.collation", collation.as_document());
+    fields.require_fields({"locale"});
+    if (Status status = fields.finish(); !status.ok()) arguments.record_error(status.error());
+  }
+  arguments.get_boolean_or_number("capped");
   // There is no validator, and MongoDB ignores `flags` too.
-  arguments.ignore_fields({"validationLevel", "validationAction", "flags"});
+  arguments.get_choice("validationLevel", {"strict", "moderate", "off"});
+  arguments.get_choice("validationAction", {"error", "warn"});
+  arguments.ignore_fields({"flags"});
   const DocumentView id_index = arguments.get_document("idIndex");
-  const bool has_id_index = arguments.get_boolean("autoIndexId", true);
+  const bool has_id_index = arguments.get_boolean_or_number("autoIndexId", true);
   CO_RETURN_IF_ERROR(arguments.finish());
   if (!has_id_index) {
     co_return make_error(ErrorCode{50001}, "autoIndexId:false is not allowed: {} is replicated",
@@ -116,8 +125,8 @@ Task<Status> run_drop_database(Context& context) {
   const std::string_view database = context.request.database;
   CO_RETURN_IF_ERROR(context.request.arguments.finish());
   if (const auto argument = context.request.target;
-      !argument.is_number() || argument.to_int64() != 1) {
-    ErrorCode code = argument.is_number() ? ErrorCode{5255100} : ErrorCode::type_mismatch;
+      !argument.is_number() || query::coerce_to_int64(argument) != 1) {
+    ErrorCode code = argument.is_number() ? ErrorCode::bad_value : ErrorCode::type_mismatch;
     if (argument.is_nullish()) code = ErrorCode{40414};
     co_return make_error(
         code, "the value of dropDatabase must be 1; it drops the database that it is sent to, '{}'",
@@ -136,7 +145,7 @@ Task<Status> run_list_collections(Context& context) {
   Request& request = context.request;
   const DocumentView filter = request.arguments.get_document("filter");
   const bool is_name_only = request.arguments.get_boolean("nameOnly");
-  request.arguments.ignore_fields({"authorizedCollections"});
+  request.arguments.get_boolean("authorizedCollections");
   CO_ASSIGN_OR_RETURN(const CursorOptions options, read_cursor_options(request.arguments));
   CO_RETURN_IF_ERROR(request.arguments.finish());
   CO_ASSIGN_OR_RETURN(const auto catalog, co_await list_collections(context, request.database));
@@ -154,8 +163,8 @@ Task<Status> run_list_collections(Context& context) {
 Task<Status> run_list_databases(Context& context) {
   Arguments& arguments = context.request.arguments;
   const DocumentView filter = arguments.get_document("filter");
-  const bool is_name_only = arguments.get_boolean("nameOnly");
-  arguments.ignore_fields({"authorizedDatabases"});
+  const bool is_name_only = arguments.get_boolean_or_number("nameOnly");
+  arguments.get_boolean("authorizedDatabases");
   CO_RETURN_IF_ERROR(arguments.finish());
   CO_ASSIGN_OR_RETURN(const auto catalog, co_await list_collections(context, ""));
   CO_ASSIGN_OR_RETURN(const auto databases,

@@ -12,7 +12,7 @@ namespace waybill::router {
 
 struct Context;
 
-enum class CommandTrait : std::uint8_t {
+enum class CommandTrait : std::uint16_t {
   none = 0,
   // The command's value is a collection of its database.
   names_collection = 1U << 0U,
@@ -23,6 +23,10 @@ enum class CommandTrait : std::uint8_t {
   handshake = 1U << 4U,
   // Exists only with enable_test_commands.
   test_only = 1U << 5U,
+  // Accepts every readConcern.level. Other commands accept only "local".
+  reads_documents = 1U << 6U,
+  // Refuses a writeConcern and a txnNumber.
+  read_only = 1U << 7U,
 };
 
 constexpr CommandTrait operator|(CommandTrait left, CommandTrait right) {

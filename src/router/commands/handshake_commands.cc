@@ -68,11 +68,11 @@ Task<Status> run_hello(Context& context) {
         services.lifecycle == Lifecycle::serving ? "reaches no shard" : "is shutting down");
   }
   document::Builder& reply = context.reply;
-  if (arguments.get_boolean("helloOk")) reply.append_boolean("helloOk", true);
+  if (arguments.get_boolean_or_number("helloOk")) reply.append_boolean("helloOk", true);
   reply.append_boolean(context.request.name == "hello" ? "isWritablePrimary" : "ismaster", true)
       .append_string("msg", "isdbgrid");
   append_topology_version(reply, services);
-  if (arguments.get_boolean("loadBalanced")) {
+  if (arguments.get_boolean_or_number("loadBalanced")) {
     context.connection.is_load_balanced = true;
     reply.append_object_id("serviceId", services.process_id);
   }

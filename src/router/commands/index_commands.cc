@@ -65,7 +65,7 @@ Task<Result<Specifications>> parse_new_indexes(Context& context) {
   Arguments& arguments = context.request.arguments;
   arguments.require_fields({"indexes"});
   const DocumentView documents = arguments.get_array("indexes");
-  const bool ignores_unknown_options = arguments.get_boolean("ignoreUnknownIndexOptions");
+  const bool ignores_unknown_options = arguments.get_boolean_or_number("ignoreUnknownIndexOptions");
   if (!is_commit_quorum_satisfied(arguments.get_value("commitQuorum"))) {
     arguments.refuse_fields({"commitQuorum"});
   }
@@ -153,6 +153,8 @@ Status select_dropped_index(const routing::CollectionMetadata& metadata,
     return make_error(shard_key_index_code, "Cannot drop the index '{}' of the shard key",
                       index.name);
   }
+  if (std::ranges::count(request.index_ids(), definition->id()) > 0)
+    return make_error(ErrorCode::index_not_found, "dropIndexes names '{}' twice", index.name);
   request.add_index_ids(definition->id());
   return {};
 }
@@ -284,7 +286,7 @@ Task<Status> run_modify_collection(Context& context) {
   arguments.refuse_fields({"validator", "validationLevel", "validationAction", "viewOn", "pipeline",
                            "expireAfterSeconds", "timeseries", "cappedSize", "cappedMax",
                            "changeStreamPreAndPostImages", "dryRun"});
-  const bool has_index = !arguments.get_value("index").is_missing();
+  const bool has_index = !arguments.get_value("index").is_nullish();
   const DocumentView index_change = arguments.get_document("index");
   CO_RETURN_IF_ERROR(arguments.finish());
   while (true) {

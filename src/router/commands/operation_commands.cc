@@ -111,7 +111,7 @@ Task<Result<Documents>> run_current_operations_stage(Context& context, ValueView
 
 Task<Status> run_current_operations(Context& context) {
   Arguments& arguments = context.request.arguments;
-  const bool includes_all_users = !arguments.get_boolean("$ownOps");
+  const bool includes_all_users = !arguments.get_boolean_or_number("$ownOps");
   arguments.refuse_fields({"$all"});
   arguments.ignore_fields({"$truncateOps"});
   // The other fields are a filter.

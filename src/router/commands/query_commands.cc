@@ -42,6 +42,21 @@ Task<Result<std::vector<std::string>>> collect_documents(Context& context, const
   co_return documents;
 }
 
+// Returns the number of documents of a plan with a limit, without holding them.
+Task<Result<std::int64_t>> count_scanned_documents(Context& context, const QueryPlan& plan) {
+  CO_ASSIGN_OR_RETURN(const std::unique_ptr<DocumentSource> source,
+                      co_await open_source(context, plan, std::nullopt));
+  std::uint64_t count = 0;
+  while (!source->is_exhausted() && count < plan.scan.limit()) {
+    std::vector<std::string> documents;
+    CO_RETURN_IF_ERROR(
+        co_await source->fetch_documents(context, plan.scan.limit() - count, documents));
+    count += documents.size();
+  }
+  co_return static_cast<std::int64_t>(count);
+}
+
+// Returns a count that includes the skipped matches, and may exceed the limit.
 Task<Result<std::int64_t>> count_documents(Context& context, const QueryPlan& plan) {
   if (DocumentView(plan.scan.filter()).empty() && plan.scan.hint().empty() &&
       plan.read.preference == ReadPreference::primary &&
@@ -53,6 +68,7 @@ Task<Result<std::int64_t>> count_documents(Context& context, const QueryPlan& pl
     if (estimate.count - estimate.max_excess_count >= context.services.options.min_estimated_count)
       co_return estimate.count;
   }
+  if (plan.limit) co_return co_await count_scanned_documents(context, plan);
   CO_ASSIGN_OR_RETURN(const std::vector<std::string> documents,
                       co_await collect_documents(context, plan));
   co_return documents.empty() ? 0 : DocumentView(documents.front()).get("n").to_int64();
@@ -142,7 +158,7 @@ Task<Status> run_aggregate(Context& context) {
       is_explain ? security::Privilege::read : select_privilege(stage_name, has_collection),
       request.database));
   if (is_explain) co_return co_await explain_request(context, false);
-  if (arguments.get_value("cursor").is_missing()) {
+  if (arguments.get_value("cursor").is_nullish()) {
     co_return make_error(
         ErrorCode::failed_to_parse,
         "The 'cursor' option is required, except for aggregate with the explain argument");
@@ -190,19 +206,10 @@ Task<Status> run_aggregate(Context& context) {
 }
 
 Task<Status> run_count(Context& context) {
-  Arguments& arguments = context.request.arguments;
-  const std::int64_t skip = arguments.get_count("skip").value_or(0);
-  // A negative limit means its absolute value.
-  const ValueView limit_value = arguments.get_value("limit");
-  if (!limit_value.is_number() && !limit_value.is_nullish()) {
-    arguments.record_type_error("limit", limit_value, "long");
-  }
   CO_ASSIGN_OR_RETURN(const QueryPlan plan, plan_count(context));
   CO_ASSIGN_OR_RETURN(std::int64_t count, co_await count_documents(context, plan));
-  count = std::max<std::int64_t>(count - skip, 0);
-  if (const std::int64_t limit = limit_value.is_number() ? limit_value.to_int64() : 0; limit != 0) {
-    count = limit > 0 ? std::min(count, limit) : -std::max(-count, limit);
-  }
+  count = std::max<std::int64_t>(count - static_cast<std::int64_t>(plan.skip), 0);
+  if (plan.limit) count = std::min(count, static_cast<std::int64_t>(*plan.limit));
   context.reply.append_integer("n", count);
   co_return {};
 }

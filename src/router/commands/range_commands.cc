@@ -186,7 +186,7 @@ Task<Status> run_shard_collection(Context& context) {
   const DocumentView key = arguments.get_document("key");
   messages::ShardCollectionRequest request;
   request.set_name(name);
-  request.set_is_unique(arguments.get_boolean("unique"));
+  request.set_is_unique(arguments.get_boolean_or_number("unique"));
   const std::int64_t range_count = arguments.get_count("numInitialChunks").value_or(0);
   arguments.refuse_fields({"presplitHashedZones", "timeseries"});
   arguments.refuse_collation();

@@ -1,7 +1,10 @@
 #include "router/protocol/arguments.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
+#include "query/arithmetic.h"
 #include "query/index_specification.h"
 
 namespace waybill::router {
@@ -53,11 +56,24 @@ std::string_view Arguments::get_string(std::string_view name) {
   return value.is_missing() ? std::string_view() : value.as_string();
 }
 
+std::string_view Arguments::get_choice(std::string_view name,
+                                       std::initializer_list<std::string_view> choices) {
+  const ValueView value = get_typed_value(name, BsonType::string);
+  if (value.is_missing()) return *choices.begin();
+  if (std::ranges::count(choices, value.as_string()) > 0) return value.as_string();
+  record_error(make_error(ErrorCode::bad_value, "BSON field '{}.{}' is '{}', expected one of: {}",
+                          path_, name, value.as_string(), fmt::join(choices, ", ")));
+  return *choices.begin();
+}
+
 bool Arguments::get_boolean(std::string_view name, bool default_value) {
+  const ValueView value = get_typed_value(name, BsonType::boolean);
+  return value.is_missing() ? default_value : value.as_boolean();
+}
+
+bool Arguments::get_boolean_or_number(std::string_view name, bool default_value) {
   const ValueView value = get_value(name);
-  if (value.is_boolean() || value.is_number()) return value.is_truthy();
-  if (!value.is_nullish()) record_type_error(name, value, "bool");
-  return default_value;
+  return value.is_number() ? value.is_truthy() : get_boolean(name, default_value);
 }
 
 std::optional<std::int64_t> Arguments::get_count(std::string_view name) {
@@ -67,10 +83,10 @@ std::optional<std::int64_t> Arguments::get_count(std::string_view name) {
     record_type_error(name, value, "long");
     return std::nullopt;
   }
-  if (value.to_int64() >= 0) return value.to_int64();
+  const std::int64_t count = query::coerce_to_int64(value);
+  if (count >= 0) return count;
   record_error(make_error(negative_value_code,
-                          "BSON field '{}' value must be >= 0, actual value '{}'", name,
-                          value.to_int64()));
+                          "BSON field '{}' value must be >= 0, actual value '{}'", name, count));
   return std::nullopt;
 }
 
@@ -91,6 +107,12 @@ void Arguments::refuse_fields(std::initializer_list<std::string_view> names) {
     const ValueView value = get_value(name);
     if (value.is_document() ? value.as_document().empty() : !value.is_truthy()) continue;
     record_error(make_unsupported_error(fmt::format("option '{}.{}'", path_, name)));
+  }
+}
+
+void Arguments::refuse_booleans(std::initializer_list<std::string_view> names) {
+  for (const std::string_view name : names) {
+    if (get_boolean(name)) refuse_fields({name});
   }
 }
 

@@ -35,9 +35,13 @@ class Arguments {
   DocumentView get_document(std::string_view name);
   DocumentView get_array(std::string_view name);
   std::string_view get_string(std::string_view name);
-  // Also accepts numbers.
+  // Accepts only one of `choices`. Returns the first if the field is absent.
+  std::string_view get_choice(std::string_view name,
+                              std::initializer_list<std::string_view> choices);
   bool get_boolean(std::string_view name, bool default_value = false);
-  // Accepts any number that is not negative.
+  // For the options for which MongoDB also accepts a number, which is true unless it is zero.
+  bool get_boolean_or_number(std::string_view name, bool default_value = false);
+  // Accepts any number that is not negative, and converts it as query::coerce_to_int64 does.
   std::optional<std::int64_t> get_count(std::string_view name);
 
   void require_fields(std::initializer_list<std::string_view> names);
@@ -45,6 +49,8 @@ class Arguments {
   void ignore_fields(std::initializer_list<std::string_view> names);
   // For unsupported options: each must be absent, false or an empty document.
   void refuse_fields(std::initializer_list<std::string_view> names);
+  // For unsupported boolean options: each must be absent or false.
+  void refuse_booleans(std::initializer_list<std::string_view> names);
   // Accepts only the simple binary collation.
   void refuse_collation();
 

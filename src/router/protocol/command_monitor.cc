@@ -12,6 +12,12 @@ constexpr int max_log_records_per_second = 10;
 
 std::size_t get_command_index(const Command& command) { return &command - get_commands().data(); }
 
+CollectionLatencies::Kind get_latency_kind(const Command& command) {
+  using Kind = CollectionLatencies::Kind;
+  if (command.has_trait(CommandTrait::writes_documents)) return Kind::write;
+  return command.has_trait(CommandTrait::reads_documents) ? Kind::read : Kind::other;
+}
+
 std::string format_profile(const Context& context, Duration duration) {
   const OperationProfile& profile = context.profile;
   const Duration wait_time = profile.shard_time + profile.retry_time + profile.config_time;
@@ -61,6 +67,8 @@ void CommandMonitor::record_command(const Command* command, const Context& conte
   }
   const Duration duration = runtime_.get_monotonic_time() - context.start_time;
   histogram->record_duration(duration);
+  collection_latencies_.record_command(context.request.collection_name, get_latency_kind(*command),
+                                       context.profile);
   if (duration < slow_operation_threshold_) return;
   slow_operation_count_.increment();
   // The commands that a long one has delayed must not keep it out of the log.

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "router/operations/collection_latencies.h"
 #include "runtime/runtime.h"
 
 namespace waybill::router {
@@ -30,6 +31,7 @@ class CommandMonitor {
 
   // Returns how often `command` has run.
   std::int64_t get_command_count(const Command& command) const;
+  const CollectionLatencies& get_collection_latencies() const { return collection_latencies_; }
 
  private:
   // Limits one event's records per second, so that an outage or a client cannot flood the log.
@@ -44,6 +46,7 @@ class CommandMonitor {
   Duration slow_operation_threshold_;
   // By index in the command table; null until the command first runs.
   std::vector<Histogram*> durations_;
+  CollectionLatencies collection_latencies_;
   Counter& error_count_;
   Counter& retry_count_;
   Counter& overload_refusal_count_;

@@ -41,6 +41,19 @@ Status resolve_target(const Command& command, Request& request) {
   return {};
 }
 
+Status check_shared_options(const Command& command, const Request& request) {
+  if (request.has_read_level && !command.has_trait(CommandTrait::reads_documents)) {
+    return make_error(ErrorCode::invalid_options, "{} accepts only readConcern.level='local'",
+                      command.name);
+  }
+  if (!command.has_trait(CommandTrait::read_only)) return {};
+  if (request.has_write_concern)
+    return make_error(ErrorCode::invalid_options, "{} does not accept writeConcern", command.name);
+  if (request.transaction_number)
+    return make_error(ErrorCode{50768}, "{} does not accept txnNumber", command.name);
+  return {};
+}
+
 Status check_capacity(const Command& command, Context& context) {
   const Options& options = context.services.options;
   ConnectionState& connection = context.connection;
@@ -80,6 +93,7 @@ Status admit_command(const wire::Message& message, Context& context, const Comma
   if (!command->has_trait(CommandTrait::writes_documents)) request.write_timeout.reset();
   RETURN_IF_ERROR(auth::authorize(context, command->privilege, request.database));
   RETURN_IF_ERROR(resolve_target(*command, request));
+  RETURN_IF_ERROR(check_shared_options(*command, request));
   return check_capacity(*command, context);
 }
 

@@ -14,8 +14,8 @@ constexpr std::int64_t max_delay_ms = 3'600'000;
 InjectedFault parse_fault(Arguments& data) {
   InjectedFault fault;
   const std::int64_t delay_ms = std::min(data.get_count("blockTimeMS").value_or(0), max_delay_ms);
-  if (data.get_boolean("blockConnection")) fault.delay = delay_ms * 1ms;
-  fault.closes_connection = data.get_boolean("closeConnection");
+  if (data.get_boolean_or_number("blockConnection")) fault.delay = delay_ms * 1ms;
+  fault.closes_connection = data.get_boolean_or_number("closeConnection");
   if (const auto code = data.get_count("errorCode"))
     fault.error_code = static_cast<ErrorCode>(*code);
   fault.write_concern_error = get_optional_bytes(data.get_document("writeConcernError"));

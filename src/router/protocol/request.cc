@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 #include <limits>
 
 #include "document/json.h"
 #include "document/validation.h"
+#include "query/arithmetic.h"
 
 namespace waybill::router {
 namespace {
@@ -15,6 +17,8 @@ constexpr ErrorCode api_version_error_code{322};
 constexpr std::size_t session_id_bytes = 16;
 // Two members are a majority of a three-member shard.
 constexpr std::int64_t max_satisfiable_member_count = 2;
+// Of a replica set of MongoDB.
+constexpr std::int64_t max_member_count = 50;
 constexpr std::int64_t max_time_limit_ms = std::numeric_limits<std::int32_t>::max();
 
 Status check_type(const document::Field& field, BsonType type) {
@@ -26,12 +30,15 @@ Status check_type(const document::Field& field, BsonType type) {
 
 Status parse_session(const document::Field& field, Request& request) {
   RETURN_IF_ERROR(check_type(field, BsonType::document));
-  const ValueView id = field.value.as_document().get("id");
+  Arguments arguments(field.name, field.value.as_document());
+  const ValueView id = arguments.get_value("id");
   if (id.type() != BsonType::binary || id.as_binary().size() != session_id_bytes) {
     return make_error(ErrorCode::type_mismatch, "BSON field 'lsid.id' must be a UUID");
   }
   request.session_id = id.as_binary();
-  return {};
+  // The digest of the session's user, as listings of sessions show it.
+  arguments.get_typed_value("uid", BsonType::binary);
+  return arguments.finish();
 }
 
 Status parse_transaction_number(const document::Field& field, Request& request) {
@@ -53,6 +60,9 @@ Status parse_cluster_time(const document::Field& field, Request& request) {
 }
 
 Status parse_max_time(const document::Field& field, Request& request) {
+  // MongoDB reports a wrong type as a bad value, except in these commands.
+  if (!field.value.is_number() && (request.name == "aggregate" || request.name == "getMore"))
+    return check_type(field, BsonType::int64);
   const std::int64_t milliseconds = field.value.to_exact_int64().value_or(-1);
   if (milliseconds < 0 || milliseconds > max_time_limit_ms) {
     return make_error(ErrorCode::bad_value, "maxTimeMS={} is not an integer in [0, {}]",
@@ -95,42 +105,69 @@ Status parse_read_preference(const document::Field& field, ReadSettings& read) {
   return arguments.finish();
 }
 
-Status parse_read_concern(const document::Field& field, ReadSettings& read) {
+void read_provenance(Arguments& arguments) {
+  arguments.get_choice("provenance", {"clientSupplied", "implicitDefault", "customDefault",
+                                      "getLastErrorDefaults", "internalWriteDefault"});
+}
+
+Status parse_read_concern(const document::Field& field, Request& request) {
   RETURN_IF_ERROR(check_type(field, BsonType::document));
   Arguments arguments(field.name, field.value.as_document());
-  const std::string_view level = arguments.get_string("level");
-  read.is_linearizable = level == "linearizable";
-  if (level == "snapshot") return make_unsupported_error("readConcern level 'snapshot'");
-  if (!level.empty() && level != "majority" && level != "local" && level != "available" &&
-      !read.is_linearizable) {
-    return make_error(ErrorCode::failed_to_parse, "readConcern.level='{}' is not valid", level);
+  // Unlike other options, a null one is not absent: the read would silently be weaker.
+  if (const ValueView value = arguments.get_value("level"); !value.is_missing()) {
+    RETURN_IF_ERROR(check_type({"readConcern.level", value}, BsonType::string));
+    const std::string_view level = value.as_string();
+    request.has_read_level = level != "local";
+    request.read.is_linearizable = level == "linearizable";
+    if (level == "snapshot") return make_unsupported_error("readConcern level 'snapshot'");
+    if (level != "majority" && level != "local" && level != "available" && level != "linearizable")
+      return make_error(ErrorCode::failed_to_parse, "readConcern.level='{}' is not valid", level);
   }
-  const ValueView after_time = arguments.get_typed_value("afterClusterTime", BsonType::timestamp);
-  if (!after_time.is_missing()) read.after_time = HybridTime{after_time.as_timestamp()};
+  if (const ValueView time = arguments.get_value("afterClusterTime"); !time.is_missing()) {
+    RETURN_IF_ERROR(check_type({"readConcern.afterClusterTime", time}, BsonType::timestamp));
+    request.read.after_time = HybridTime{time.as_timestamp()};
+  }
   arguments.refuse_fields({"atClusterTime", "afterOpTime"});
-  arguments.ignore_fields({"provenance"});
+  read_provenance(arguments);
   return arguments.finish();
+}
+
+// writeConcern.w is a number of members, the name of a mode, or a number for each of some tags.
+bool is_valid_member_selection(ValueView members) {
+  if (members.is_number()) {
+    const std::int64_t count = query::coerce_to_int64(members);
+    return !std::isnan(members.to_double()) && count >= 0 && count <= max_member_count;
+  }
+  if (!members.is_document()) return members.is_string() || members.is_nullish();
+  const DocumentView tags = members.as_document();
+  return !tags.empty() && std::ranges::all_of(tags, &ValueView::is_number, &document::Field::value);
 }
 
 // Every write waits for a durable majority, which satisfies j, fsync and any lower w.
 Status parse_write_concern(const document::Field& field, Request& request) {
   RETURN_IF_ERROR(check_type(field, BsonType::document));
+  request.has_write_concern = true;
   Arguments arguments(field.name, field.value.as_document());
   const ValueView members = arguments.get_value("w");
-  if (members.is_number() && members.to_int64() < 0) {
-    return make_error(ErrorCode::failed_to_parse, "writeConcern.w={} is negative",
-                      members.to_int64());
+  if (!is_valid_member_selection(members)) {
+    return make_error(ErrorCode::failed_to_parse,
+                      "writeConcern.w={} is not a string, a number in [0, {}] or a set of tags",
+                      document::format_value(members), max_member_count);
   }
   const bool is_satisfiable =
       members.is_missing() || (members.is_string() && members.as_string() == "majority") ||
-      (members.is_number() && members.to_int64() <= max_satisfiable_member_count);
+      (members.is_number() && query::coerce_to_int64(members) <= max_satisfiable_member_count);
   if (!is_satisfiable) request.unsatisfiable_write_concern = members;
   // As in MongoDB, any other wtimeout than a positive number is accepted.
   if (const ValueView timeout_ms = arguments.get_value("wtimeout");
       timeout_ms.is_number() && timeout_ms.to_int64() > 0) {
     request.write_timeout = std::min(timeout_ms.to_int64(), max_time_limit_ms) * 1ms;
   }
-  arguments.ignore_fields({"j", "fsync", "provenance", "getLastError", "wOpTime", "wElectionId"});
+  if (!arguments.has_unread_field()) return {};
+  arguments.get_boolean_or_number("j");
+  arguments.get_boolean_or_number("fsync");
+  read_provenance(arguments);
+  arguments.ignore_fields({"getLastError", "wOpTime", "wElectionId"});
   return arguments.finish();
 }
 
@@ -159,7 +196,7 @@ Status parse_field(const document::Field& field, Request& request) {
   if (name == "txnNumber") return parse_transaction_number(field, request);
   if (name == "$clusterTime") return parse_cluster_time(field, request);
   if (name == "$readPreference") return parse_read_preference(field, request.read);
-  if (name == "readConcern") return parse_read_concern(field, request.read);
+  if (name == "readConcern") return parse_read_concern(field, request);
   if (name == "writeConcern") return parse_write_concern(field, request);
   if (name == "maxTimeMS") return parse_max_time(field, request);
   if (name == "apiVersion") return parse_api_version(field, request);

@@ -53,6 +53,9 @@ struct Request {
   std::optional<Duration> max_time;
   HybridTime cluster_time{};
   ReadSettings read;
+  // readConcern.level is present and is not "local".
+  bool has_read_level = false;
+  bool has_write_concern = false;
   // writeConcern.w, if it asks for more than a majority.
   ValueView unsatisfiable_write_concern;
   // writeConcern.wtimeout.

@@ -1,5 +1,7 @@
 #include "router/read/query_plan.h"
 
+#include "document/json.h"
+#include "query/sort.h"
 #include "router/catalog/config_collections.h"
 #include "router/context.h"
 #include "router/dispatch/dispatcher.h"
@@ -62,7 +64,41 @@ void adopt_pipeline(query::PipelinePlan pipeline, QueryPlan& plan) {
   plan.scan.set_uses_router_time(may_contain_now(plan.router_stages));
 }
 
+// Returns true if `order`, a sort or a hint, names $natural, and then checks it.
+bool check_natural_order(Arguments& arguments, ValueView order) {
+  if (!order.is_document() || order.as_document().get("$natural").is_missing()) return false;
+  if (Result<query::Sort> sort = query::Sort::compile(order.as_document()); !sort.ok())
+    arguments.record_error(std::move(sort).error());
+  return true;
+}
+
+// Returns the `limit` of a count. A negative one means its absolute value, and zero none.
+std::optional<std::uint64_t> read_count_limit(Arguments& arguments) {
+  const ValueView value = arguments.get_value("limit");
+  if (value.is_nullish()) return std::nullopt;
+  const std::optional<std::int64_t> limit = value.to_exact_int64();
+  if (!limit || limit == std::numeric_limits<std::int64_t>::min()) {
+    arguments.record_error(make_error(
+        value.is_number() ? ErrorCode::failed_to_parse : ErrorCode::bad_value,
+        "count.limit={} is not an integer in (-2^63, 2^63)", document::format_value(value)));
+    return std::nullopt;
+  }
+  if (limit == 0) return std::nullopt;
+  return std::abs(*limit);
+}
+
 }  // namespace
+
+DocumentView read_sort(Arguments& arguments) {
+  const DocumentView sort = arguments.get_document("sort");
+  if (!check_natural_order(arguments, sort.as_value())) return sort;
+  if (!read_hint(arguments).empty() &&
+      !check_natural_order(arguments, arguments.get_value("hint"))) {
+    arguments.record_error(
+        make_error(ErrorCode::bad_value, "a sort by $natural cannot have the hint of an index"));
+  }
+  return sort;
+}
 
 std::string read_hint(Arguments& arguments) {
   const ValueView hint = arguments.get_value("hint");
@@ -72,6 +108,7 @@ std::string read_hint(Arguments& arguments) {
         make_error(ErrorCode::failed_to_parse, "hint must be a string or an object"));
     return {};
   }
+  check_natural_order(arguments, hint);
   return document::Builder().append_value("hint", hint).finish();
 }
 
@@ -81,7 +118,7 @@ Result<QueryPlan> plan_find(Context& context) {
   set_let_variables(context, arguments.get_document("let"), plan);
   plan.scan.set_filter(std::string(get_optional_bytes(arguments.get_document("filter"))));
   plan.scan.set_projection(std::string(get_optional_bytes(arguments.get_document("projection"))));
-  plan.scan.set_sort(std::string(get_optional_bytes(arguments.get_document("sort"))));
+  plan.scan.set_sort(std::string(get_optional_bytes(read_sort(arguments))));
   // A null filter is usually an application's mistake, so it must not match every document.
   if (const ValueView filter = arguments.get_value("filter"); filter.is_null())
     arguments.record_type_error("filter", filter, "object");
@@ -90,11 +127,13 @@ Result<QueryPlan> plan_find(Context& context) {
     plan.limit = limit;
     plan.scan.set_limit(plan.skip + limit);
   }
-  arguments.refuse_fields(
-      {"tailable", "awaitData", "min", "max", "returnKey", "showRecordId", "allowPartialResults"});
+  arguments.refuse_fields({"min", "max"});
+  arguments.refuse_booleans(
+      {"tailable", "awaitData", "returnKey", "showRecordId", "allowPartialResults"});
   // allowDiskUse is a permission that nothing uses, and MongoDB ignores oplogReplay too.
-  arguments.ignore_fields(
-      {"allowDiskUse", "oplogReplay", "batchSize", "singleBatch", "noCursorTimeout"});
+  arguments.get_boolean("allowDiskUse");
+  arguments.get_boolean("oplogReplay");
+  arguments.ignore_fields({"batchSize", "singleBatch", "noCursorTimeout"});
   RETURN_IF_ERROR(arguments.finish());
   return plan;
 }
@@ -103,8 +142,18 @@ Result<QueryPlan> plan_count(Context& context) {
   Arguments& arguments = context.request.arguments;
   QueryPlan plan = begin_plan(context.request);
   set_let_variables(context, {}, plan);
-  adopt_pipeline(query::plan_count(arguments.get_document("query")), plan);
-  arguments.ignore_fields({"skip", "limit", "fields"});
+  const DocumentView filter = arguments.get_document("query");
+  plan.skip = arguments.get_count("skip").value_or(0);
+  plan.limit = read_count_limit(arguments);
+  if (plan.limit) {
+    // The scan ends at the last counted match, so the filter cannot fail on a later document.
+    plan.scan.set_filter(std::string(get_optional_bytes(filter)));
+    plan.scan.set_projection(document::Builder().append_int32("_id", 1).finish());
+    plan.scan.set_limit(plan.skip + *plan.limit);
+  } else {
+    adopt_pipeline(query::plan_count(filter), plan);
+  }
+  arguments.ignore_fields({"fields"});
   RETURN_IF_ERROR(arguments.finish());
   return plan;
 }
@@ -126,8 +175,9 @@ Task<Result<QueryPlan>> plan_aggregate(Context& context, DocumentView stages) {
   Arguments& arguments = context.request.arguments;
   QueryPlan plan = begin_plan(context.request);
   set_let_variables(context, arguments.get_document("let"), plan);
-  arguments.ignore_fields(
-      {"pipeline", "cursor", "explain", "allowDiskUse", "bypassDocumentValidation"});
+  arguments.get_boolean("allowDiskUse");
+  arguments.get_boolean_or_number("bypassDocumentValidation");
+  arguments.ignore_fields({"pipeline", "cursor", "explain"});
   CO_RETURN_IF_ERROR(arguments.finish());
   CO_ASSIGN_OR_RETURN(query::PipelinePlan pipeline,
                       co_await compile_stages<query::PipelinePlan>(context, plan, stages.bytes(),

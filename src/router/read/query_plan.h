@@ -28,6 +28,8 @@ struct QueryPlan {
 
 // Each planner reads its command's arguments and checks that no other remains.
 Result<QueryPlan> plan_find(Context& context);
+// With a limit, the scan returns one document for each match. Otherwise the router's stages yield
+// {n: <count>}, or nothing for a count of 0.
 Result<QueryPlan> plan_count(Context& context);
 Result<QueryPlan> plan_distinct(Context& context);
 // `stages` is the pipeline without a leading stage that produces documents.
@@ -35,6 +37,8 @@ Task<Result<QueryPlan>> plan_aggregate(Context& context, DocumentView stages);
 
 // Reads the argument `hint` and returns {hint: <value>}, or no bytes.
 std::string read_hint(Arguments& arguments);
+// Reads the argument `sort`.
+DocumentView read_sort(Arguments& arguments);
 
 // Returns the source of the plan's documents, before skip and limit. `input` replaces the
 // collection's documents if it is set.

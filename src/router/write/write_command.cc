@@ -1,5 +1,6 @@
 #include "router/write/write_command.h"
 
+#include "query/projection.h"
 #include "router/read/query_plan.h"
 
 namespace waybill::router {
@@ -94,10 +95,10 @@ Status parse_statements(Request& request, std::string_view field, StatementParse
 
 void read_shared_arguments(Arguments& arguments, WriteCommand& command) {
   if (!arguments.has_unread_field()) return;
-  command.replaces_empty_timestamps = !arguments.get_boolean("bypassEmptyTsReplacement");
+  command.replaces_empty_timestamps = !arguments.get_boolean_or_number("bypassEmptyTsReplacement");
   command.let_variables = arguments.get_document("let");
   // Collections have no validators.
-  arguments.ignore_fields({"bypassDocumentValidation"});
+  arguments.get_boolean_or_number("bypassDocumentValidation");
 }
 
 Result<WriteCommand> parse_batch(Request& request, std::string_view field,
@@ -146,15 +147,15 @@ Result<WriteCommand> parse_find_and_modify(Request& request) {
   statement.filter = arguments.get_document("query");
   const bool has_update = !arguments.get_value("update").is_nullish();
   if (has_update) read_update(arguments, "update", statement);
-  statement.is_upsert = arguments.get_boolean("upsert");
+  statement.is_upsert = arguments.get_boolean_or_number("upsert");
   statement.array_filters = arguments.get_array("arrayFilters");
-  statement.sort = arguments.get_document("sort");
+  statement.sort = read_sort(arguments);
   statement.projection = arguments.get_document("fields");
   statement.hint = read_hint(arguments);
-  const bool returns_new = arguments.get_boolean("new");
+  const bool returns_new = arguments.get_boolean_or_number("new");
   statement.returned_document =
       returns_new ? messages::RETURNED_DOCUMENT_NEW : messages::RETURNED_DOCUMENT_OLD;
-  const bool is_removal = arguments.get_boolean("remove");
+  const bool is_removal = arguments.get_boolean_or_number("remove");
   arguments.refuse_collation();
   read_shared_arguments(arguments, command);
   RETURN_IF_ERROR(arguments.finish());
@@ -162,6 +163,10 @@ Result<WriteCommand> parse_find_and_modify(Request& request) {
   if (!is_removal && !has_update) {
     return make_error(ErrorCode::failed_to_parse,
                       "Either an update or remove=true must be specified");
+  }
+  if (returns_new && query::has_positional_field(statement.projection)) {
+    return make_error(ErrorCode::bad_value,
+                      "findAndModify cannot use a positional projection with new=true");
   }
   return command;
 }

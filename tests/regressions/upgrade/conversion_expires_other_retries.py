@@ -1,11 +1,11 @@
-"""The conversion of one key makes the retry of a write to other documents fail with code 217 (W4).
+"""After the conversion of one key, the retry of a write to other documents applies nothing (W4).
 
 On b21c06d, one retryable update changes a document on each of two shards. Neither
 has a decimal key. A third document's key crosses the range bound when the upgrade converts it.
 
-Expected: the retry after the upgrade gets the first reply, as with commit 69cc460.
-Got: code 217, although both shards have the retry records.
---control uses a decimal that is no double's rounding.
+Expected: the retry after the upgrade is refused with code 217 (operations.md, "Restart and
+upgrade"), and each document has been changed once.
+--control uses a decimal that is no double's rounding; the retry then gets the first reply.
 """
 
 import uuid
@@ -47,8 +47,12 @@ def case():
     ) as cluster:
         cluster.start_nodes()
         reply = send_update(cluster.connect())
-        if reply.get("n") != 2 or "writeErrors" in reply:
+        is_repeated = reply.get("n") == 2 and "writeErrors" not in reply
+        if not (is_repeated if IS_CONTROL else reply.get("code") == 217):
             return f"the retry got {str(reply)[:300]}"
+        counts = [price["count"] for price in cluster.connect().test.prices.find(sort=[("_id", 1)])]
+        if counts != [1, 0, 1]:
+            return f"the counts after the retry are {counts}"
     return None
 
 
