@@ -9,6 +9,16 @@ namespace {
 
 // In checkpoint timeouts.
 constexpr int abandonment_timeouts = 6;
+// Far more than a write-back, the opening of an engine and the removal of its predecessor take.
+constexpr Duration install_timeout = 5min;
+
+// An install cannot be cancelled, and waits for the jobs of the engine that it replaces, which may
+// be damaged. A restart keeps the copied files.
+Task<> stop_after_install_timeout(Runtime& runtime) {
+  co_await sleep_for(runtime, install_timeout);
+  runtime.stop_on_fatal_error(fmt::format("the install of a checkpoint has not ended in {} ms",
+                                          to_milliseconds(install_timeout)));
+}
 
 }  // namespace
 
@@ -221,6 +231,8 @@ Task<Status> Rebuild::install_checkpoint(LogPosition position) {
         "the checkpoint's index={} precedes applied_index={}", position.index,
         context_.applied_position.index);
   is_installing_ = true;
+  TaskGroup watchdog(context_.runtime);
+  watchdog.spawn(stop_after_install_timeout(context_.runtime));
   Status status = co_await context_.store.install_checkpoint(to_applied_position(position));
   if (!status.ok() || !context_.is_started) co_return status;
   if (logs_.is_staging()) status = co_await logs_.adopt_staging_log();

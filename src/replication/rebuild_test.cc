@@ -53,6 +53,19 @@ TEST_F(RebuildTest, CopyThatOutlastsTheLogWindowCompletes) {
   EXPECT_EQ(set_.get_member(follower_).get_counter(rebuild_counter), 1);
 }
 
+TEST_F(RebuildTest, AnInstallThatHangsStopsTheMember) {
+  set_.start_member(follower_);
+  wait_for_copied_bytes(1);
+  set_.get_world().get_host(follower_).hung_pools = {ThreadPool::storage};
+  set_.get_world().run_for(10min);
+  ASSERT_TRUE(set_.get_member(follower_).get_runtime().get_fatal_error());
+
+  set_.kill_member(follower_);
+  set_.get_world().get_host(follower_).hung_pools.clear();
+  set_.start_member(follower_);
+  EXPECT_TRUE(set_.check_commands().ok());
+}
+
 TEST_F(RebuildTest, StagedEntriesCountOnlyAfterTheSwap) {
   set_.start_member(follower_);
   wait_for_copied_bytes(1);

@@ -12,6 +12,8 @@
 #include <thread>
 
 #include "base/bytes.h"
+#include "storage/rocksdb/removed_range_collector.h"
+#include "storage/rocksdb/space_reclaimer.h"
 #include "storage/rocksdb/table_file_system.h"
 #include "storage/testing/rocksdb_fixture.h"
 
@@ -32,6 +34,9 @@ struct Fault {
 thread_local Fault fault;
 // Unless zero, one in this many reads of all threads fails.
 std::atomic<std::uint64_t> read_failure_period;
+// While it is true, each sync of any thread sets has_delayed_sync and takes 200 ms longer.
+std::atomic<bool> delays_syncs;
+std::atomic<bool> has_delayed_sync;
 // If not empty, the thread cannot remove a path that ends with it.
 thread_local std::string_view undeletable_suffix;
 
@@ -86,6 +91,10 @@ int intercept_remove(const char*) asm("remove");
   return run_call(Operation::write, SYS_pwrite64, descriptor, buffer, size, offset);
 }
 [[gnu::used]] int intercept_fdatasync(int descriptor) {
+  if (delays_syncs) {
+    has_delayed_sync = true;
+    std::this_thread::sleep_for(200ms);
+  }
   return int(run_call(Operation::sync, SYS_fdatasync, descriptor));
 }
 [[gnu::used]] int intercept_unlinkat(int directory, const char* path, int flags) {
@@ -247,6 +256,47 @@ TEST_F(RocksDbFaultTest, FailedReadsOfScansAndCompactionsHideNoKey) {
   read_failure_period = 0;
   EXPECT_GT(failed_scan_count, 0);
   expect_content(*engine);
+}
+
+TEST_F(RocksDbFaultTest, AQueuedCompactionDoesNotPickAFileThatIsBeingDeleted) {
+  rocksdb::Options options;
+  options.create_if_missing = true;
+  options.compression = rocksdb::kNoCompression;
+  options.level0_file_num_compaction_trigger = 1;
+  options.table_properties_collector_factories = {make_removed_range_collector()};
+  rocksdb::DB* opened = nullptr;
+  ASSERT_TRUE(rocksdb::DB::Open(options, directory_, &opened).ok());
+  const std::unique_ptr<rocksdb::DB> database(opened);
+  ASSERT_TRUE(database->Put({}, "m", std::string(2 * mebibyte, 'x')).ok());
+  ASSERT_TRUE(database->CompactRange({}, nullptr, nullptr).ok());
+
+  // The next compaction stays queued until the deletion syncs the MANIFEST, or for a second.
+  has_delayed_sync = false;
+  const auto occupy_thread = [](void* /*argument*/) {
+    for (int count = 0; count < 1000 && !has_delayed_sync; ++count)
+      std::this_thread::sleep_for(1ms);
+  };
+  for (int count = options.env->GetBackgroundThreads(); count > 0; --count) {
+    options.env->Schedule(occupy_thread, nullptr);
+  }
+  ASSERT_TRUE(database->DeleteRange({}, database->DefaultColumnFamily(), "a", "z").ok());
+  ASSERT_TRUE(database->Flush({}).ok());
+  std::atomic<bool> is_running = false;
+  SpaceReclaimer reclaimer(*database, is_running);
+  delays_syncs = true;
+  reclaimer.reclaim_space(false);
+  const auto get_property = [&](const std::string& name) {
+    std::uint64_t value = 0;
+    database->GetIntProperty(name, &value);
+    return value;
+  };
+  using Properties = rocksdb::DB::Properties;
+  while (get_property(Properties::kBackgroundErrors) == 0 &&
+         (is_running || get_property(Properties::kLiveSstFilesSize) > 0)) {
+    std::this_thread::sleep_for(1ms);
+  }
+  delays_syncs = false;
+  EXPECT_EQ(get_property(Properties::kBackgroundErrors), 0);
 }
 
 TEST_F(RocksDbFaultTest, AFileThatWasIngestedWithAWrongKeyRangeIsDamage) {

@@ -1,5 +1,6 @@
 #include "storage/rocksdb/space_reclaimer.h"
 
+#include <rocksdb/convenience.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -105,6 +106,8 @@ void SpaceReclaimer::run_thread(const Inventory& inventory, std::vector<KeyRange
 
 void SpaceReclaimer::stop() {
   is_cancelled_ = true;
+  // The thread may be waiting for the database's own compactions.
+  rocksdb::CancelAllBackgroundWork(&database_, /*wait=*/false);
   if (thread_.joinable()) thread_.join();
 }
 
@@ -213,16 +216,25 @@ void SpaceReclaimer::delete_covered_files(const Inventory& inventory) {
   for (const Inventory::Tombstone& tombstone : inventory.tombstones) {
     if (tombstone.level < last_level) ranges.push_back(tombstone.range);
   }
+  std::vector<std::string> names;
   for (const auto& file : inventory.files) {
-    if (is_cancelled_) return;
-    if (file.level != last_level) continue;
     // At a file's first key, its tombstone may cover only some versions.
-    const bool is_covered = std::ranges::any_of(ranges, [&](const KeyRange& range) {
+    const auto covers_file = [&](const KeyRange& range) {
       return range.begin < file.smallestkey && file.largestkey < range.end;
-    });
-    // The compaction handles a file that this leaves.
-    if (is_covered) database_.DeleteFile("/" + file.relative_filename).PermitUncheckedError();
+    };
+    if (file.level == last_level && std::ranges::any_of(ranges, covers_file)) {
+      names.push_back("/" + file.relative_filename);
+    }
   }
+  // DeleteFile does not reserve its file while it syncs the MANIFEST. A compaction that picked the
+  // file meanwhile would report corruption, and block every later change of the MANIFEST.
+  if (names.empty() || !database_.PauseBackgroundWork().ok()) return;
+  for (const std::string& name : names) {
+    // The compaction handles a file that this leaves.
+    if (!is_cancelled_) database_.DeleteFile(name).PermitUncheckedError();
+  }
+  // It fails only without a pause.
+  database_.ContinueBackgroundWork().PermitUncheckedError();
 }
 
 void SpaceReclaimer::compact_ranges(std::vector<KeyRange> ranges) {

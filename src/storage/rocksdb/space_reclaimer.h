@@ -27,7 +27,7 @@ class SpaceReclaimer {
   // Starts a compaction if enough would be freed and none is running. Call it repeatedly, from one
   // thread. With `is_disk_full`, much less is enough.
   void reclaim_space(bool is_disk_full);
-  // Cancels a running compaction and waits for it.
+  // Cancels the database's compactions for good, and waits for that of this object.
   void stop();
 
  private:
