@@ -1,4 +1,4 @@
-# A causal follower read fails on an exhausted disk (open)
+# A causal follower read failed on an exhausted disk
 
 **Found by** a tester of replication and routing (a model).
 
@@ -9,7 +9,8 @@ without the session.
 **Cause:** A follower must know that no entry can still precede the session's time, and learns that from a committed
 entry. None can be logged.
 
-**Fix:** None. The primary could promise that time without logging it, but would forget the promise in a restart; a
-later write could then precede a time that a read has covered, which is a wrong answer instead of a refusal.
+**Fix:** While no quorum has space for an entry, the primary only advances its clock and confirms its role, which carries that time to the restart markers of a
+quorum. The follower then waits for the primary's last entry. A causal read on the primary has the same protection. It had first been rejected for fear that a
+restart would forget the time, which the markers prevent; only a reboot of a majority with earlier wall clocks can.
 
-**Tests:** `tests/regressions/storage/causal_follower_read_on_exhausted_disk.py`, expected to fail.
+**Tests:** `tests/regressions/storage/causal_follower_read_on_exhausted_disk.py` and `SpaceAdmissionTest.ACausalFollowerReadNeedsNoEntry`.

@@ -8,12 +8,9 @@ of the config members instead stopped the listings of every database.
 **Cause:** Both the shard's confirmation and its acceptance of the catalog's history needed a log entry.
 
 **Fix:** The confirmation takes effect on the primary before it is logged. A config primary that verifies its catalog
-first asks each shard only to check the history. **Still open:** If the followers lack more of the primary's log than
-the ballast's 512 KiB for elections, no quorum can store the first entry of a term. Electing a shorter log instead could
-lose writes, since a rebooted member cannot know what was committed.
+first asks each shard only to check the history.
 
-**Tests:** `tests/regressions/storage/exhausted_shard_reboot_refuses_reads.py`, with and without `config`. Its `backlog`
-case is expected to fail.
+**Tests:** `tests/regressions/storage/exhausted_shard_reboot_refuses_reads.py`, with and without `config`.
 
 A reviewer (a model) found that the set-up took any failed update for exhaustion, so that some runs tested nothing. It now
 also requires two ballasts of at most 1 MiB.
@@ -27,3 +24,27 @@ A second reviewer (a model) showed that the restart then often freed room for th
 It is open, because 2 of 70 runs of the fixed binary ended without a primary; their logs were not read.
 One set-up in 270 timed out on a busy
 host, for an unknown cause; it now also ends at a refusal with code 14031, and may take 180 s.
+
+## The followers lacked more than the ballast's share
+
+**Symptom:** The case that must pass still failed now and then, after about 110 s, with "found no primary".
+
+**Cause:** 275 plain runs did not show it. The duration gave it away: at 1.5 s per failed update, the primary had logged some 70 updates alone. That needs a follower
+whose ballast is large and which still stores nothing. Pausing one follower for 4 to 6 s at the start showed it in 2 of 3 runs that took that long. It falls off the
+shrunken log, and its rebuild finds no space. The other follower is exhausted, so nothing commits, but the primary goes on logging until its own ballast is used up.
+After the reboot it has the longest log, by 1.4 MB, and nobody can store its first entry. The first guess, that hand-overs had spent the share, was wrong:
+no run had two members without it.
+
+**Fix:** The backlog is prevented. A follower reports how many unsynced bytes its ballast guarantees, and the primary appends an entry only while a quorum can store
+it and all before it (`SpaceAdmission`). The guarantee keeps 512 KiB, the largest entry, above the last mebibyte, because the size of the next entry is unknown when it is admitted.
+
+| Rejected | Why |
+|---|---|
+| Electing a shorter log | After a reboot, nobody knows that the longer one's end is uncommitted |
+| A primary truncates its own uncommitted entries when it steps down | It is safe, but each refused write would cost an election, and a crash can come first |
+| Serving the keys that the backlog does not touch | The busiest documents are the ones in the backlog |
+| A follower acknowledges an entry's identity without its bytes | Reads would return values that one disk holds |
+| A ballast that covers `max_pending_bytes` | 32 MiB more for every member of every test cluster, and write-backs take it first |
+| Refusing only once a follower's write has failed | The entry that failed may need more than the share |
+
+**Tests:** All forms of the case, and `SpaceAdmissionTest`.

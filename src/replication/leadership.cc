@@ -3,6 +3,13 @@
 #include <algorithm>
 
 namespace waybill::replication {
+namespace {
+
+// In election timeouts: for a hand-over to a follower with disk space, or for trimming the log.
+constexpr int space_timeout_factor = 4;
+
+}  // namespace
+
 Leadership::Leadership(MemberContext& context, Consensus& consensus, LogSet& logs, Applier& applier)
     : context_(context),
       consensus_(consensus),
@@ -13,6 +20,7 @@ Leadership::Leadership(MemberContext& context, Consensus& consensus, LogSet& log
       group_commit_(context, consensus.get_core(), *log_, [this] { handle_release(); }),
       confirmer_(context, consensus, group_commit_),
       maintenance_pacer_(context, *log_),
+      space_admission_(context, consensus.get_core(), *log_),
       tasks_(context.runtime, WorkClass::control) {
   CHECK(consensus.is_primary() && !logs.is_staging(), "term={} is_staging={}", term_,
         logs.is_staging());
@@ -29,6 +37,7 @@ void Leadership::handle_release() {
 void Leadership::observe_progress() {
   group_commit_.observe_progress();
   confirmer_.observe_progress();
+  space_admission_.observe_progress();
   maintenance_pacer_.observe_commit_index(consensus_.get_core().get_commit_index());
 }
 
@@ -82,7 +91,7 @@ std::shared_ptr<EntrySender> Leadership::get_sender(const std::string& follower_
 
 // Returns null until the progress rule has had time to find a follower whose disk has room.
 const Error* Leadership::find_space_error() const {
-  const Duration hand_over_duration = 4 * context_.options.election_timeout;
+  const Duration hand_over_duration = space_timeout_factor * context_.options.election_timeout;
   if (const Error* error = log_->find_space_error()) {
     if (log_->get_age_after(log_->get_durable_index()) > hand_over_duration) return error;
   }
@@ -91,8 +100,22 @@ const Error* Leadership::find_space_error() const {
                                                                                         : nullptr;
 }
 
+Status Leadership::check_disk_space() const {
+  if (const Error* error = find_space_error()) {
+    return make_error(error->code, "{} has no disk space left: {}", context_.name, error->message);
+  }
+  if (space_admission_.get_exhausted_duration() <=
+      space_timeout_factor * context_.options.election_timeout) {
+    return {};
+  }
+  return make_error(ErrorCode::out_of_disk_space,
+                    "replica set {} has no disk space left for a log entry on a majority of its "
+                    "members",
+                    consensus_.get_core().get_members().name());
+}
+
 bool Leadership::has_capacity() const {
-  if (find_space_error() != nullptr) return false;
+  if (find_space_error() != nullptr || !space_admission_.can_append()) return false;
   const LogIndex settled_index =
       std::min(context_.applied_position.index, log_->get_durable_index());
   return log_->get_cache().get_bytes_after(settled_index) < context_.options.max_pending_bytes;
@@ -100,19 +123,18 @@ bool Leadership::has_capacity() const {
 
 Task<Status> Leadership::wait_for_capacity(MonotonicTime deadline) {
   while (is_active_ && !has_capacity()) {
-    if (const Error* error = find_space_error()) {
-      co_return make_error(error->code, "{} has no disk space left: {}", context_.name,
-                           error->message);
-    }
+    CO_RETURN_IF_ERROR(check_disk_space());
     const LogIndex applied_index = context_.applied_position.index;
     bool is_notified = false;
-    if (applied_index < log_->get_durable_index()) {
+    if (applied_index < log_->get_durable_index() && space_admission_.can_append()) {
       is_notified = co_await applier_.wait_for_index(applied_index + 1, deadline);
     } else {
       is_notified = co_await consensus_.get_progress_condition().wait(deadline);
     }
     if (!is_notified) {
-      co_return make_error(ErrorCode::overloaded, "{} has more than {} bytes of pending writes",
+      co_return make_error(ErrorCode::overloaded,
+                           "{} has more than {} bytes of pending writes, or more than the members' "
+                           "disks have space for",
                            context_.name, context_.options.max_pending_bytes);
     }
   }
@@ -162,9 +184,10 @@ Task<Status> Leadership::confirm_leadership(MonotonicTime deadline, bool is_urge
 
 Task<Result<LogIndex>> Leadership::commit_through_time(HybridTime time, MonotonicTime deadline) {
   if (!is_serving()) co_return make_inactive_error();
-  if (log_->get_last_position().time < time) {
+  // Without an entry, the confirmation carries the time to a quorum, as for a read on the primary.
+  context_.runtime.get_hybrid_clock().observe_time(time);
+  if (log_->get_last_position().time < time && !space_admission_.is_exhausted()) {
     WAYBILL_PROBE(context_.runtime, "idle_log_advanced");
-    context_.runtime.get_hybrid_clock().observe_time(time);
     append_entry(EntryKind::no_op, {}, false);
   }
   if (context_.applied_position.time < time) {
@@ -204,6 +227,13 @@ Task<Status> Leadership::close_time(HybridTime time, MonotonicTime deadline) {
   while (time <= get_reservation_end(last) && needs_entry() &&
          context_.runtime.get_monotonic_time() < append_time) {
     co_await consensus_.get_progress_condition().wait(append_time);
+    if (!is_serving()) co_return make_inactive_error();
+  }
+  while (needs_entry() && space_admission_.is_exhausted()) {
+    if (!co_await consensus_.get_progress_condition().wait(deadline)) {
+      co_return make_error(ErrorCode::timeout, "{} found no disk space for an entry in time",
+                           context_.name);
+    }
     if (!is_serving()) co_return make_inactive_error();
   }
   if (needs_entry()) {

@@ -8,6 +8,7 @@
 #include "replication/control/read_confirmer.h"
 #include "replication/shipping/entry_sender.h"
 #include "replication/shipping/maintenance_pacer.h"
+#include "replication/shipping/space_admission.h"
 
 namespace waybill::replication {
 
@@ -61,7 +62,8 @@ class Leadership {
   Task<Status> wait_for_membership(MonotonicTime deadline);
   // Succeeds once a quorum has acknowledged this term after the call began.
   Task<Status> confirm_leadership(MonotonicTime deadline, bool is_urgent = false);
-  // Returns the applied index, once it is known to be current and to reach the hybrid time `time`.
+  // Returns the applied index, once it is known to be current and no later entry can precede the
+  // hybrid time `time`. The applied time reaches `time`, unless no quorum has disk space for that.
   Task<Result<LogIndex>> commit_through_time(HybridTime time, MonotonicTime deadline);
   // Succeeds once every entry of at most `time` that will ever be committed has been applied. It
   // sends no message if `time` is close to that of the last entry, and every voter holds that
@@ -70,6 +72,7 @@ class Leadership {
 
  private:
   const Error* find_space_error() const;
+  Status check_disk_space() const;
   void handle_release();
   // Requires is_active().
   bool is_durable_on_all_voters(LogIndex index) const;
@@ -89,6 +92,7 @@ class Leadership {
   GroupCommit group_commit_;
   ReadConfirmer confirmer_;
   MaintenancePacer maintenance_pacer_;
+  SpaceAdmission space_admission_;
   std::map<std::string, std::shared_ptr<EntrySender>> senders_;
   TaskGroup tasks_;
 };

@@ -59,6 +59,7 @@ void LocalMember::complete_local_state(LocalState& local) const {
   local.is_installing = rebuild_.is_installing();
   local.is_halted = applier_.find_failure() != nullptr;
   local.stall = measure_stall();
+  local.log_limit_bytes = context_.store.get_ballast()->find_log_limit();
   if (!leadership_) return;
   local.request_time =
       std::max(leadership_->get_request_time(), context_.server.get_fragment_time());

@@ -22,6 +22,10 @@ Task<Result<storage::Snapshot>> wait_for_snapshot(LocalMember& member, HybridTim
     if (snapshot) co_return *snapshot;
     const MonotonicTime deadline = runtime.get_deadline_after(snapshot_timeout);
     CO_RETURN_IF_ERROR(co_await member.catch_up(get_successor(time), deadline));
+    if (member.get_context().applied_position.time <= time) {
+      co_return make_error(ErrorCode::timeout, "the set has no disk space for an entry after {}",
+                           to_underlying(time));
+    }
   }
 }
 

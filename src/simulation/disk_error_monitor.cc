@@ -7,11 +7,16 @@ namespace {
 // background jobs.
 constexpr Duration space_detection_timeout = 2s;
 
+bool reports_exhausted_quorum(const Message& reply) {
+  return reply.body.find("on a majority of its members") != std::string::npos;
+}
+
 // The errors of single statements are inside successful replies, so this searches for their text.
 bool reports_full_disk(const Message& reply) {
   if (reply.is_error) return rpc::parse_error_body(reply.body).code == ErrorCode::out_of_disk_space;
   return reply.body.find(simulated_runtime::full_disk_message) != std::string::npos ||
-         reply.body.find("below its reserve") != std::string::npos;
+         reply.body.find("below its reserve") != std::string::npos ||
+         reports_exhausted_quorum(reply);
 }
 
 bool can_detect_free_space(Process& member) {
@@ -66,9 +71,14 @@ void DiskErrorMonitor::observe_reply(const Message& reply) {
   if (!full_time_by_set_.empty() && reports_full_disk(reply)) {
     for (const auto& [name, duration] : full_duration_by_member_)
       full_time_by_set_[cluster_.get_process(name).get_set_name()] = now;
-    const auto full_time =
-        full_time_by_set_.find(cluster_.get_process(reply.source).get_set_name());
-    if (full_duration_by_member_.contains(reply.source)) {
+    const std::string& set_name = cluster_.get_process(reply.source).get_set_name();
+    const auto full_time = full_time_by_set_.find(set_name);
+    const auto is_in_set = [&](const auto& entry) {
+      return cluster_.get_process(entry.first).get_set_name() == set_name;
+    };
+    if (full_duration_by_member_.contains(reply.source) ||
+        (reports_exhausted_quorum(reply) &&
+         std::ranges::any_of(full_duration_by_member_, is_in_set))) {
       recorder_.permit_error(ErrorCode::out_of_disk_space, now);
     } else if (!reply.is_error && full_time != full_time_by_set_.end()) {
       // A retry gets the result that a former primary recorded.

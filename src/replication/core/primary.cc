@@ -207,11 +207,16 @@ FollowerProgress* Core::record_report(const FollowerReport& report) {
   follower->is_recovering = report.is_recovering() || report.disk_epoch() < epoch;
   follower->reported_witnessed_index = report.witnessed_index();
   follower->peak_stall = Duration(report.peak_stall_ns());
+  follower->log_limit_bytes =
+      report.has_log_limit_bytes() ? std::optional(report.log_limit_bytes()) : std::nullopt;
   const Duration client_cut(report.client_cut_ns());
   if (std::exchange(follower->client_cut, client_cut) != client_cut)
     follower->complaint_time = local_.now;
   follower->silent_since = no_deadline;
-  if (follower->client_cut > Duration::zero()) record_activity(*primary);
+  // Refused writes resume only after a report of free space.
+  if (follower->client_cut > Duration::zero() || follower->log_limit_bytes == 0) {
+    record_activity(*primary);
+  }
   record_stream_state(*follower, report);
   if (follower->is_disconnected) {
     // It has already been of no help for longer than the quorum's timeout.

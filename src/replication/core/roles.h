@@ -72,6 +72,7 @@ struct FollowerProgress {
   // epochs, and its marker does from the end of that recovery.
   LogIndex reported_witnessed_index = 0;
   Duration peak_stall{};
+  std::optional<std::uint64_t> log_limit_bytes;
   Duration client_cut{};
   // When client_cut last changed.
   MonotonicTime complaint_time;

@@ -73,6 +73,8 @@ struct LocalState {
   // How long the member's own disk or store has delayed its oldest pending work.
   // Duration::max() while the store is damaged or being replaced.
   Duration stall{};
+  // See storage::Ballast::find_log_limit.
+  std::optional<std::uint64_t> log_limit_bytes;
   // Leadership::get_request_time, or when a fragment of a large request has arrived since.
   MonotonicTime request_time;
 };

@@ -265,7 +265,18 @@ Task<Value> Log::run_until_written(Job job) {
 Task<> Log::run_writer() {
   Status status;
   while (status.ok()) {
-    while (!truncation_index_ && durable_index_ >= sync_target_index_) co_await work_added_.wait();
+    while (!truncation_index_ && durable_index_ >= sync_target_index_) {
+      MonotonicTime deadline = no_deadline;
+      // The primary appends nothing before a write could fail, so trimming must begin earlier.
+      if (open_file_ && ballast_->is_log_limit_reduced()) {
+        limit_window(get_file_bytes_after(0));
+        handle_sync_(true);
+        deadline = runtime_.get_deadline_after(options_.get_heartbeat_interval());
+      }
+      if (!truncation_index_ && durable_index_ >= sync_target_index_) {
+        co_await work_added_.wait(deadline);
+      }
+    }
     const Mutex::Lock lock = co_await files_mutex_.lock();
     if (truncation_index_) {
       status = co_await truncate_files();

@@ -2,7 +2,31 @@
 
 #include <algorithm>
 
+#include "base/work_sizes.h"
+
 namespace waybill::storage {
+namespace {
+
+// An entry ends with the change that fills its slice, and a larger change is logged in fragments.
+constexpr std::uint64_t max_entry_bytes = 2 * work_sizes::slice_bytes;
+
+}  // namespace
+
+Result<std::uint64_t> Ballast::measure_free_bytes() {
+  const std::scoped_lock lock(mutex_);
+  ASSIGN_OR_RETURN(const std::uint64_t free_bytes, file_system_.get_free_bytes(directory_));
+  usable_bytes_ = free_bytes + measure_file();
+  has_ample_space_ = free_bytes >= 2 * min_free_bytes;
+  return free_bytes;
+}
+
+std::optional<std::uint64_t> Ballast::find_log_limit() const {
+  if (has_ample_space_) return std::nullopt;
+  constexpr std::uint64_t kept_bytes = std::uint64_t(Priority::log) + max_entry_bytes;
+  constexpr auto max_usable_bytes = std::uint64_t(Priority::table_file);
+  static_assert(kept_bytes < max_usable_bytes);
+  return std::clamp(usable_bytes_.load(), kept_bytes, max_usable_bytes) - kept_bytes;
+}
 
 void Ballast::resize_file(std::uint64_t byte_count, std::uint64_t kept_free_bytes) {
   const std::scoped_lock lock(mutex_);
@@ -38,12 +62,15 @@ void Ballast::restore_released_bytes() {
 std::unique_ptr<File> Ballast::release_bytes(std::uint64_t byte_count, Priority priority) {
   const std::uint64_t file_bytes = measure_file();
   const std::uint64_t kept_bytes = std::uint64_t(priority);
+  usable_bytes_ = file_bytes;
+  has_ample_space_ = false;
   if (file_bytes <= kept_bytes) return nullptr;
   unreleased_bytes_ = std::max(unreleased_bytes_, file_bytes);
   const std::uint64_t released_bytes =
       std::min(file_bytes - kept_bytes, byte_count + write_overhead_bytes);
   auto file = file_system_.open_file(path_, OpenMode::read_write);
   if (!file.ok() || !(*file)->truncate(file_bytes - released_bytes).ok()) return nullptr;
+  usable_bytes_ = file_bytes - released_bytes;
   return std::move(*file);
 }
 

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <utility>
 
@@ -16,7 +18,8 @@ inline constexpr std::uint64_t min_free_bytes = 32 * mebibyte;
 
 // A preallocated file that gives a member disk space after another program has taken all the rest.
 // It shrinks by the size of each write that finds no room, just before that write, because the
-// other program would take whatever is released earlier. Thread-safe; every method blocks.
+// other program would take whatever is released earlier. Thread-safe. Methods block, unless
+// they say otherwise.
 class Ballast {
  public:
   // A write leaves this many bytes of the ballast to the writes of the higher priorities.
@@ -41,6 +44,16 @@ class Ballast {
 
   // Zero if the file is missing.
   std::uint64_t measure_file() const;
+  // Returns the disk's free bytes, and updates find_log_limit.
+  Result<std::uint64_t> measure_free_bytes();
+
+  // Returns nullopt while the disk has ample free space. Otherwise the log can store one more entry
+  // at Priority::log as long as it has fewer unsynced bytes than the result, whatever table files
+  // take meanwhile. Does not block.
+  std::optional<std::uint64_t> find_log_limit() const;
+  // True if the log should free space, because its limit is below what table files leave it. Does
+  // not block.
+  bool is_log_limit_reduced() const { return usable_bytes_ < std::uint64_t(Priority::table_file); }
 
   // Calls `write`, which returns a Status or a Result, again after each out_of_disk_space for which
   // the ballast can release room: `byte_count` at first, and more each time. `write` must be
@@ -90,6 +103,11 @@ class Ballast {
   std::mutex mutex_;
   // The size to restore, or zero. Guarded by mutex_.
   std::uint64_t unreleased_bytes_ = 0;
+  // The file's size, plus the free bytes unless a write has found none since they were measured.
+  // Written with mutex_ held.
+  std::atomic<std::uint64_t> usable_bytes_ = UINT64_MAX;
+  // The same applies to it.
+  std::atomic<bool> has_ample_space_ = true;
 };
 
 }  // namespace waybill::storage

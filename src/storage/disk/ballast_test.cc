@@ -89,6 +89,19 @@ TEST_P(BallastTest, CreationsTakeBackWhatTheyOnlyReserved) {
   EXPECT_GE(ballast_.measure_file(), Ballast::min_bytes - mebibyte);
 }
 
+TEST_P(BallastTest, TheLogLimitEndsWhileAnEntryStillFitsBesideTheElectionShare) {
+  EXPECT_EQ(ballast_.find_log_limit(), std::nullopt);
+  const auto write = [&] { return disk_.allocate_block(direct_io_alignment); };
+  const auto write_block = [&] {
+    return ballast_.run_write(direct_io_alignment, Ballast::Priority::log, write).ok();
+  };
+  ASSERT_TRUE(write_block());
+  EXPECT_EQ(ballast_.find_log_limit(), 512 * kibibyte);
+  while (ballast_.find_log_limit() > 0) ASSERT_TRUE(write_block());
+  EXPECT_TRUE(ballast_.is_log_limit_reduced());
+  EXPECT_NEAR(ballast_.measure_file(), 1536 * kibibyte, 32 * kibibyte);
+}
+
 INSTANTIATE_TEST_SUITE_P(FileSystems, BallastTest, testing::Bool());
 
 }  // namespace

@@ -13,6 +13,8 @@ namespace {
 constexpr std::uint64_t max_reserve_bytes = 4 * gibibyte;
 constexpr std::uint64_t max_ballast_bytes = max_reserve_bytes / 8;
 constexpr Duration measurement_interval = 1s;
+// Writes that wait for the ballast resume after a measurement.
+constexpr Duration exhausted_measurement_interval = 100ms;
 
 // A compaction of a small store rewrites all of it.
 std::uint64_t choose_reserve_bytes(std::uint64_t store_bytes) {
@@ -30,13 +32,12 @@ struct Measurement {
   std::uint64_t ballast_bytes = 0;
 };
 
-Result<Measurement> measure_disk(FileSystem& file_system, const std::string& directory,
-                                 Ballast& ballast, std::uint64_t store_bytes) {
+Result<Measurement> measure_disk(Ballast& ballast, std::uint64_t store_bytes) {
   ballast.restore_released_bytes();
   // The least ballast matters more than the reserve.
   if (ballast.measure_file() < Ballast::min_bytes) ballast.resize_file(Ballast::min_bytes, 0);
   ballast.resize_file(choose_ballast_bytes(store_bytes), choose_reserve_bytes(store_bytes));
-  ASSIGN_OR_RETURN(const std::uint64_t free_bytes, file_system.get_free_bytes(directory));
+  ASSIGN_OR_RETURN(const std::uint64_t free_bytes, ballast.measure_free_bytes());
   return Measurement{free_bytes, ballast.measure_file()};
 }
 
@@ -88,13 +89,13 @@ void DiskSpace::record_write(std::uint64_t byte_count) {
 }
 
 Task<> DiskSpace::run_measurements() {
+  Gauge& space_wait = get_space_wait_gauge(runtime_, "new_entry");
   while (true) {
     written_bytes_ = 0;
     const std::uint64_t store_bytes = get_store_bytes_();
     const Result<Measurement> measurement = co_await run_in_background(
         runtime_, ThreadPool::maintenance,
-        [&file_system = runtime_.get_file_system(), directory = directory_, ballast = ballast_,
-         store_bytes] { return measure_disk(file_system, directory, *ballast, store_bytes); });
+        [ballast = ballast_, store_bytes] { return measure_disk(*ballast, store_bytes); });
     if (measurement.ok()) {
       const bool was_full = full_gauge_.get_value() > 0;
       free_bytes_ = measurement->free_bytes;
@@ -108,7 +109,10 @@ Task<> DiskSpace::run_measurements() {
       }
       if (is_full()) handle_full_();
     }
-    co_await measurement_due_.wait(runtime_.get_deadline_after(measurement_interval));
+    const std::optional<std::uint64_t> log_limit = ballast_->find_log_limit();
+    space_wait.set_value(log_limit == 0 ? 1 : 0);
+    co_await measurement_due_.wait(runtime_.get_deadline_after(
+        log_limit ? exhausted_measurement_interval : measurement_interval));
   }
 }
 

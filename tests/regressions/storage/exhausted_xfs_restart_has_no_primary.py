@@ -1,12 +1,13 @@
 """On XFS, a shard whose ballast is used up elects no primary after its members restart (R11).
 
 Each member of the shard runs on its own 320 MiB XFS image (private mount namespace; needs root and
-mkfs.xfs). Another file takes every free byte, five times a second. Updates use the ballast up to
-its last mebibyte. The members are then killed and started again; their restart markers remain.
+mkfs.xfs). Another file takes every free byte, five times a second. Updates use the ballast
+until the primary refuses them. The members are then killed, their ballasts are cut to the last
+mebibyte, and they are started again; their restart markers remain.
 
 Expected (storage.md, "Full disks"): that mebibyte suffices for a restart and an election, and reads
 go on. Got: the term's first entry cannot be logged, so every read fails with code 262.
---control uses ext4. --rolling updates until the primary refuses with code 14031, and restarts one
+--control uses ext4. --rolling uses larger updates, and restarts one
 member at a time with SIGTERM.
 """
 
@@ -62,22 +63,29 @@ def measure_ballasts_kib(members):
     return [os.path.getsize(f"{member.data_directory}/store/ballast") >> 10 for member in members]
 
 
-def is_update_refused(database, members):
+def is_update_refused(database):
     update = {
         "q": {"_id": "updated"},
         "u": {"label": os.urandom(100_000 if "--rolling" in sys.argv else 20_000)},
     }
     reply = database.command("update", "parcels", updates=[update], maxTimeMS=400, check=False)
-    if "--rolling" in sys.argv:
-        return reply.get("writeErrors", [reply])[0].get("code") == 14031
-    # Further updates would lengthen only the primary's log. The deadline alone proves nothing.
-    return not reply["ok"] and sorted(measure_ballasts_kib(members))[1] <= 1024
+    return reply.get("writeErrors", [reply])[0].get("code") == 14031
+
+
+def trim_ballast(member):
+    """Small entries, such as those of catalog changes, can take a ballast down to this size."""
+    path = f"{member.data_directory}/store/ballast"
+    os.truncate(path, min(os.path.getsize(path), 1 << 20))
 
 
 def restart_members(members):
     for group in [[member] for member in members] if "--rolling" in sys.argv else [members]:
         for member in group:
             member.stop(signal.SIGTERM if "--rolling" in sys.argv else signal.SIGKILL)
+        for member in group:
+            trim_ballast(member)
+        # The filler takes what the trimming has freed.
+        time.sleep(3 * FILL_INTERVAL_S)
         for member in group:
             member.start()
         time.sleep(1.5)
@@ -91,7 +99,7 @@ def check_restart(deployment, directories):
     time.sleep(2)
     threading.Thread(target=fill_disks, args=(directories,), daemon=True).start()
     time.sleep(1)
-    wait_until(lambda: any(is_update_refused(database, members) for _ in range(20)), "a refusal")
+    wait_until(lambda: any(is_update_refused(database) for _ in range(20)), "a refusal")
     assert database.parcels.find_one({"_id": "unchanged"})
     print(f"reads succeed before the restart; ballasts: {measure_ballasts_kib(members)} KiB")
     restart_members(members)

@@ -1,0 +1,71 @@
+#include <gtest/gtest.h>
+
+#include "replication/testing/test_set.h"
+
+namespace waybill::replication::testing {
+namespace {
+
+// A simulated disk has no ballast, so a full one has no space for any entry.
+class SpaceAdmissionTest : public ::testing::Test {
+ protected:
+  SpaceAdmissionTest() {
+    set_.write_commands(3);
+    primary_ = set_.wait_until_converged();
+    followers_ = set_.list_others(primary_);
+  }
+
+  // Returns after the member has measured its disk, and has reported the result.
+  void set_disk_full(const std::string& name, bool is_full) {
+    set_.get_disk(name).get_faults().is_full = is_full;
+    set_.get_world().run_for(is_full ? 3s : 300ms);
+  }
+
+  Status wait_for_capacity() {
+    auto& runtime = set_.get_member(primary_).get_runtime();
+    return runtime.run_task(
+        set_.get_replica(primary_).wait_for_capacity(runtime.get_deadline_after(5s)));
+  }
+
+  TestSet set_;
+  std::string primary_;
+  std::vector<std::string> followers_;
+};
+
+TEST_F(SpaceAdmissionTest, RefusesWritesOnlyWhileNoQuorumHasSpace) {
+  set_disk_full(followers_[0], true);
+  EXPECT_TRUE(set_.get_replica(primary_).has_capacity());
+
+  set_disk_full(followers_[1], true);
+  EXPECT_FALSE(set_.get_replica(primary_).has_capacity());
+  const Status refused = wait_for_capacity();
+  ASSERT_FALSE(refused.ok());
+  EXPECT_EQ(refused.error().code, ErrorCode::out_of_disk_space);
+
+  set_disk_full(followers_[0], false);
+  EXPECT_TRUE(set_.get_replica(primary_).has_capacity());
+}
+
+TEST_F(SpaceAdmissionTest, AStoppedFollowerDoesNotStandInForAnExhaustedOne) {
+  set_.kill_member(followers_[0]);
+  set_disk_full(followers_[1], true);
+  EXPECT_FALSE(set_.get_replica(primary_).has_capacity());
+}
+
+TEST_F(SpaceAdmissionTest, ACausalFollowerReadNeedsNoEntry) {
+  for (const std::string& name : followers_) set_disk_full(name, true);
+  const LogIndex last_index = set_.get_replica(primary_).get_last_position().index;
+  auto& runtime = set_.get_member(followers_[0]).get_runtime();
+  const HybridTime session_time = runtime.generate_hybrid_time();
+  const Status prepared =
+      runtime.run_task(set_.get_replica(followers_[0])
+                           .prepare_follower_read(session_time, runtime.get_deadline_after(5s)));
+  EXPECT_TRUE(prepared.ok());
+  EXPECT_EQ(set_.get_replica(primary_).get_last_position().index, last_index);
+
+  for (const std::string& name : followers_) set_disk_full(name, false);
+  set_.write_commands(1);
+  EXPECT_GT(set_.get_replica(primary_).get_last_position().time, session_time);
+}
+
+}  // namespace
+}  // namespace waybill::replication::testing
