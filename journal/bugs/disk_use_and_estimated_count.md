@@ -9,7 +9,7 @@ another only below 1,000,000 documents.
 69cc460 and never reach the limit. It is refused where it would matter: the error 292 of a sort or a group now names it.
 
 An unfiltered `count` is what drivers send for `estimatedDocumentCount`, which is an estimate in MongoDB too. Making it exact takes a scan, so
-programs that poll it on a large collection would time out; or totals in every log entry, which a member of 69cc460 would not maintain. Neither was built.
+programs that poll it on a large collection would time out; or totals in every log entry, which a member of 69cc460 would not maintain. The second was [built later](../exact_counts.md).
 `countDocuments` is exact at any size. The page of the promise check described only its own small collections, and now says so.
 
 **Test:** `tests/limits/requests.test.js` checks the message.

@@ -30,10 +30,10 @@ host, for an unknown cause; it now also ends at a refusal with code 14031, and m
 **Symptom:** The case that must pass still failed now and then, after about 110 s, with "found no primary".
 
 **Cause:** 275 plain runs did not show it. The duration gave it away: at 1.5 s per failed update, the primary had logged some 70 updates alone. That needs a follower
-whose ballast is large and which still stores nothing. Pausing one follower for 4 to 6 s at the start showed it in 2 of 3 runs that took that long. It falls off the
+whose ballast is large and which still stores nothing. Pausing one follower at the start showed it, in 2 of 16 runs with pauses of 1 to 6 s. It falls off the
 shrunken log, and its rebuild finds no space. The other follower is exhausted, so nothing commits, but the primary goes on logging until its own ballast is used up.
 After the reboot it has the longest log, by 1.4 MB, and nobody can store its first entry. The first guess, that hand-overs had spent the share, was wrong:
-no run had two members without it.
+none of the first 220 runs had two members without it.
 
 **Fix:** The backlog is prevented. A follower reports how many unsynced bytes its ballast guarantees, and the primary appends an entry only while a quorum can store
 it and all before it (`SpaceAdmission`). The guarantee keeps 512 KiB, the largest entry, above the last mebibyte, because the size of the next entry is unknown when it is admitted.

@@ -27,3 +27,5 @@ a shard, was emptied and returned just before a step-down. The checkpoint still 
 now replaces the checkpoint. A checkpoint also counts the failovers that its oldest segment has survived, and the excess grows with each.
 
 **Tests:** `StatisticsTest.CheckpointForgetsARangeBeforeItReturns` and `StatisticsTest.EachFailoverAddsToThePossibleExcess`.
+
+[A journal of inserts and deletes](../exact_counts.md) has since replaced these bounds, and their unit tests.

@@ -25,7 +25,6 @@ class TestShard {
         server_(runtime_, {"cluster", name + "-0", name}),
         client_(runtime_, server_.get_identity()) {
     options.replication.initial_set.set_name(name);
-    options.replication.initial_set.set_cluster_version(to_underlying(newest_cluster_version));
     replication::Member& member = *options.replication.initial_set.add_members();
     member.set_name(name + "-0");
     member.set_address(name + ":7000");
@@ -78,6 +77,10 @@ class TestShard {
 // the owner of a collection whose shard key is {_id: 1}.
 class ShardFixture : public testing::Test {
  protected:
+  ShardFixture() {
+    options_.replication.initial_set.set_cluster_version(to_underlying(newest_cluster_version));
+  }
+
   void SetUp() override {
     options_.slice_documents = options_.max_loaded_documents = 4;
     options_.migration_chunk_bytes = 100;

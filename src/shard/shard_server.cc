@@ -55,7 +55,11 @@ class ShardServer::Components final : StateMachine::Listener {
         conflict_queues_(runtime),
         state_machine_(runtime, context_, *this),
         replica_(runtime, options_.replication, server, store, state_machine_),
-        context_{{runtime, options_, store, shard_key_cache_}, replica_, catalog_, overlay_},
+        context_{{runtime, options_, store, shard_key_cache_},
+                 replica_,
+                 catalog_,
+                 overlay_,
+                 count_journal_},
         read_context_{context_,    replica_, catalog_, ownership_check_,
                       statistics_, server,   overlay_},
         write_context_{context_,          ownership_check_, statistics_, document_writer_,
@@ -69,7 +73,7 @@ class ShardServer::Components final : StateMachine::Listener {
         recipient_(context_, document_writer_, statistics_, server.get_identity(), resolver_,
                    cleaner_),
         schema_changes_(context_, document_writer_),
-        key_converter_(context_, document_writer_, statistics_, server, client),
+        key_converter_(context_, document_writer_, server, client),
         overload_refusals_(
             runtime.get_metrics().get_counter("waybill_shard_overload_refusals_total",
                                               "Requests refused at max_concurrent_requests.")),
@@ -262,6 +266,7 @@ class ShardServer::Components final : StateMachine::Listener {
   Options options_;
   Catalog catalog_;
   Overlay overlay_;
+  CountJournal count_journal_;
   ShardKeyCache shard_key_cache_{options_.shard_key_cache_slots};
   OwnershipCheck ownership_check_;
   Statistics statistics_;

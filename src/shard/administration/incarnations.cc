@@ -151,10 +151,10 @@ Task<Status> drop_incarnation(LogContext& context,
       add_former_name(tombstone, request.former_name());
     }
     stage_collection(write_batch, incarnation, tombstone);
-    for (const std::string_view tag : {owned_interval_tag, document_tag, index_tag, record_tag}) {
+    for (const std::string_view tag :
+         {owned_interval_tag, document_tag, index_tag, record_tag, segment_tag}) {
       write_batch.remove_range(make_incarnation_range(tag, incarnation));
     }
-    write_batch.remove(make_key(segment_tag, incarnation));
     const MigrationRecord& migration = context.catalog.get_migration();
     if (migration.phase() != MigrationRecord::NONE &&
         migration.incarnation() == request.incarnation()) {

@@ -161,11 +161,8 @@ Status check_keys_converted(const Catalog& catalog) {
 }
 
 KeyConverter::KeyConverter(LogContext& context, DocumentWriter& document_writer,
-                           Statistics& statistics, rpc::Server& server, rpc::Client& client)
-    : context_(context),
-      document_writer_(document_writer),
-      statistics_(statistics),
-      client_(client) {
+                           rpc::Server& server, rpc::Client& client)
+    : context_(context), document_writer_(document_writer), client_(client) {
   server.register_handler(messages::shard_methods::adopt_document,
                           [this](auto&& request) { return adopt_document(request); });
   server.register_handler(messages::shard_methods::check_conversion,
@@ -201,10 +198,7 @@ Task<Status> KeyConverter::convert_collection(IncarnationId incarnation) {
     CO_RETURN_IF_ERROR(co_await conversion.convert_documents());
     scanned_incarnations_.insert(incarnation);
   }
-  if (may_adopt_documents) {
-    CO_RETURN_IF_ERROR(co_await peers.wait_for_owners());
-    statistics_.discard_segments(incarnation, {});
-  }
+  if (may_adopt_documents) CO_RETURN_IF_ERROR(co_await peers.wait_for_owners());
   co_return co_await conversion.commit_completion();
 }
 

@@ -25,8 +25,8 @@ Status check_keys_converted(const Catalog& catalog);
 class KeyConverter {
  public:
   // Registers the methods of key_conversion.proto on `server`.
-  KeyConverter(LogContext& context, DocumentWriter& document_writer, Statistics& statistics,
-               rpc::Server& server, rpc::Client& client);
+  KeyConverter(LogContext& context, DocumentWriter& document_writer, rpc::Server& server,
+               rpc::Client& client);
 
   // On the primary. Returns once every collection is converted.
   Task<> convert_collections();
@@ -40,7 +40,6 @@ class KeyConverter {
 
   LogContext& context_;
   DocumentWriter& document_writer_;
-  Statistics& statistics_;
   rpc::Client& client_;
   // The incarnations whose documents this member has converted, with every change committed.
   std::set<IncarnationId> scanned_incarnations_;

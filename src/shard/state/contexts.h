@@ -13,6 +13,7 @@
 namespace waybill::shard {
 
 class Catalog;
+class CountJournal;
 class Overlay;
 class ShardKeyCache;
 
@@ -31,6 +32,7 @@ struct LogContext : StoreContext {
   replication::Replica& replica;
   Catalog& catalog;
   Overlay& overlay;
+  CountJournal& count_journal;
 };
 
 }  // namespace waybill::shard

@@ -4,6 +4,7 @@
 
 #include "shard/ownership/catalog.h"
 #include "shard/state/storage_keys.h"
+#include "shard/statistics/count_journal.h"
 
 namespace waybill::shard {
 namespace {
@@ -157,6 +158,7 @@ bool WriteBatch::is_slice_full() {
 void WriteBatch::append_staged(replication::Urgency urgency) {
   slice_end_time_ = no_deadline;
   if (get_staged_bytes() == 0) return;
+  context_.count_journal.stage_records(*this);
   context_.replica.record_maintenance_bytes(get_staged_bytes());
   const Result<replication::LogPosition> position =
       context_.replica.append_entry(context_.overlay.encode_staged(), urgency);

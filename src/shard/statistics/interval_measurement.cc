@@ -47,11 +47,9 @@ struct IntervalScan {
 
 }  // namespace
 
-Task<Result<std::vector<MeasuredInterval>>> measure_interval(LogContext& context,
-                                                             std::shared_ptr<const Schema> schema,
-                                                             KeyInterval interval,
-                                                             std::int64_t piece_bytes,
-                                                             std::size_t max_piece_count) {
+Task<Result<std::vector<MeasuredInterval>>> measure_interval(
+    LogContext& context, std::shared_ptr<const Schema> schema, KeyInterval interval,
+    std::int64_t piece_bytes, std::size_t max_piece_count, std::function<bool()> is_paced) {
   const auto scan = std::make_shared<IntervalScan>(
       IntervalScan{context.store.get_snapshot(),
                    schema,
@@ -66,7 +64,7 @@ Task<Result<std::vector<MeasuredInterval>>> measure_interval(LogContext& context
     has_more = co_await run_in_background(context.runtime, ThreadPool::scan, read);
     if (!has_more.ok()) context.store.report_read_error(scan->snapshot, has_more.error());
     CO_RETURN_IF_ERROR(has_more);
-    if (*has_more) {
+    if (*has_more && is_paced()) {
       co_await context.store.get_io_budget().acquire_bytes(storage::IoConsumer::scan,
                                                            context.options.scan_batch_bytes);
     }
@@ -93,7 +91,7 @@ Task<Result<messages::SplitKeysReply>> find_split_keys(LogContext& context,
       std::min<std::uint64_t>(request.piece_bytes(), std::numeric_limits<std::int64_t>::max()));
   CO_ASSIGN_OR_RETURN(const std::vector<MeasuredInterval> pieces,
                       co_await measure_interval(context, collection->schema, interval, piece_bytes,
-                                                request.max_key_count()));
+                                                request.max_key_count(), [] { return true; }));
   messages::SplitKeysReply reply;
   for (const MeasuredInterval& piece : pieces) {
     if (piece.interval.max != interval.max) reply.add_keys(piece.interval.max);

@@ -40,7 +40,8 @@ void SegmentMap::merge_segments(std::int64_t max_bytes) {
       continue;
     }
     segment = {std::move(right->second.max), segment.size + right->second.size, 0,
-               segment.is_inherited || right->second.is_inherited};
+               segment.is_inherited || right->second.is_inherited,
+               segment.is_count_exact && right->second.is_count_exact};
     segments_.erase(right);
   }
 }
@@ -76,9 +77,11 @@ std::optional<KeyInterval> SegmentMap::find_inherited(std::int64_t& budget_bytes
   return std::nullopt;
 }
 
-bool SegmentMap::has_inherited() const {
-  return std::ranges::any_of(segments_,
-                             [](const auto& entry) { return entry.second.is_inherited; });
+std::optional<KeyInterval> SegmentMap::find_inexact() const {
+  for (const auto& [min, segment] : segments_) {
+    if (!segment.is_count_exact) return KeyInterval{min, segment.max};
+  }
+  return std::nullopt;
 }
 
 Size SegmentMap::get_total() const {
@@ -93,6 +96,7 @@ void SegmentMap::export_segments(messages::CollectionStatistics& statistics) con
     *exported.mutable_interval() = encode_interval({min, segment.max});
     exported.set_document_bytes(std::max<std::int64_t>(segment.size.bytes, 0));
     exported.set_document_count(std::max<std::int64_t>(segment.size.count, 0));
+    exported.set_is_count_exact(segment.is_count_exact);
   }
 }
 
@@ -100,7 +104,8 @@ void SegmentMap::import_segments(const messages::CollectionStatistics& statistic
   for (const messages::SegmentStatistics& imported : statistics.segments()) {
     const Size size{static_cast<std::int64_t>(imported.document_bytes()),
                     static_cast<std::int64_t>(imported.document_count())};
-    segments_[imported.interval().min()] = {imported.interval().max(), size, 0, true};
+    segments_[imported.interval().min()] = {imported.interval().max(), size, 0, true,
+                                            imported.is_count_exact()};
   }
 }
 

@@ -42,11 +42,12 @@ class SegmentMap {
   std::optional<KeyInterval> find_unmeasured(const IntervalSet& owned) const;
   // Finds a segment above `max_bytes` that has grown enough since its scan to be divisible.
   std::optional<KeyInterval> find_oversized(std::int64_t max_bytes) const;
-  // Finds a segment from a checkpoint, whose size may lack the last writes before a failover.
+  // Finds a segment from a checkpoint whose later inserts and deletes no journal lists.
+  std::optional<KeyInterval> find_inexact() const;
+  // Finds a segment from a checkpoint, whose bytes may lack the last updates before a failover.
   // Takes the highest, where increasing keys are inserted, and subtracts it from `budget_bytes`.
   std::optional<KeyInterval> find_inherited(std::int64_t& budget_bytes) const;
 
-  bool has_inherited() const;
   Size get_total() const;
   void export_segments(messages::CollectionStatistics& statistics) const;
   void import_segments(const messages::CollectionStatistics& statistics);
@@ -57,6 +58,7 @@ class SegmentMap {
     Size size;
     std::int64_t measured_bytes = 0;
     bool is_inherited = false;
+    bool is_count_exact = true;
   };
 
   std::map<std::string, Segment, std::less<>> segments_;

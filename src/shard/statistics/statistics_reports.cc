@@ -1,5 +1,7 @@
 // The members of Statistics that answer requests.
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "shard/ownership/ownership_check.h"
@@ -64,31 +66,48 @@ Task<Result<messages::StatisticsReply>> Statistics::get_statistics() {
   co_return reply;
 }
 
+Task<Result<const Collection*>> Statistics::wait_for_exact_count(
+    const messages::RequestHeader& header, MonotonicTime deadline) {
+  const KeyAccess access{.restrict_to_owned = true};
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const Collection* collection,
+                        co_await ownership_check_.admit_request(header, access, deadline));
+    CO_RETURN_IF_ERROR(context_.replica.check_primary());
+    if (has_exact_count(*collection)) co_return collection;
+    const std::shared_ptr<const Schema> schema = collection->schema;
+    Demand& demand = demands_[schema->incarnation];
+    ++demand.request_count;
+    const absl::Cleanup end_demand = [&] {
+      if (--demand.request_count == 0) demands_.erase(schema->incarnation);
+    };
+    refresh_requested_.notify_all();
+    while (collection != nullptr && !has_exact_count(*collection)) {
+      if (!co_await refreshed_.wait(deadline)) {
+        co_return make_error(ErrorCode::timeout, "the shard is still counting the documents of {}",
+                             schema->name);
+      }
+      CO_RETURN_IF_ERROR(context_.replica.check_primary());
+      CO_RETURN_IF_ERROR(Status(demand.failure));
+      collection = context_.catalog.find_collection(schema->incarnation);
+    }
+  }
+}
+
 Task<Result<messages::CollectionSizeReply>> Statistics::get_collection_size(
     const messages::CollectionSizeRequest& request) {
   const MonotonicTime deadline = ownership_check_.get_deadline(request.header());
   ReadAuthority authority(context_.replica, messages::ReadOptions::default_instance(), deadline);
   CO_RETURN_IF_ERROR(co_await authority.acquire());
-  co_await wait_until_complete();
-  const KeyAccess access{.restrict_to_owned = true};
   CO_ASSIGN_OR_RETURN(const Collection* collection,
-                      co_await ownership_check_.admit_request(request.header(), access, deadline));
+                      co_await wait_for_exact_count(request.header(), deadline));
+  const std::shared_ptr<const Schema> schema = collection->schema;
   const messages::CollectionStatistics statistics = describe_collection(*collection);
+  // The sizes include the changes that are not committed yet.
+  CO_RETURN_IF_ERROR(co_await authority.wait_for_pending_entries());
   messages::CollectionSizeReply reply;
-  const CollectionUsage* usage = find_usage(*collection);
-  if (usage != nullptr && usage->segments.has_inherited()) {
-    // A checkpoint lacks less than max_segment_bytes of changes, unless the collection is smaller.
-    const std::uint64_t part_count =
-        statistics.document_bytes() / context_.options.max_segment_bytes;
-    // The removed documents may be smaller than the average. Each failover can add an excess,
-    // and a checkpoint lags behind the removals that made it due.
-    reply.set_max_excess_count(std::max<std::uint64_t>(
-        statistics.document_count() / std::max<std::uint64_t>(part_count, 1),
-        (7 + usage->failover_count) * max_unlogged_removals));
-  }
   if (request.includes_indexes()) {
     CO_ASSIGN_OR_RETURN(const auto sizes,
-                        co_await estimate_index_sizes(context_, collection->schema, statistics));
+                        co_await estimate_index_sizes(context_, schema, statistics));
     for (const auto& [name, entry_bytes] : sizes) {
       messages::CollectionSizeReply::IndexSize& index = *reply.add_indexes();
       index.set_name(name);

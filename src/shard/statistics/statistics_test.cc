@@ -1,4 +1,5 @@
 #include "shard/shard_fixture.h"
+#include "shard/state/storage_keys.h"
 #include "shard/statistics/load_sample.h"
 
 namespace waybill::shard {
@@ -17,6 +18,10 @@ class StatisticsTest : public ShardFixture {
     messages::CollectionSizeRequest request;
     *request.mutable_header() = make_header();
     return call_shard(shard, methods::get_collection_size, request).value();
+  }
+
+  std::uint64_t get_scanned_bytes(int shard) {
+    return shards_[shard]->get_counter("waybill_statistics_scanned_bytes_total");
   }
 
   void remove_document(int shard, std::int32_t id) {
@@ -55,31 +60,23 @@ TEST_F(StatisticsTest, NewPrimaryMeasuresOnlyItsBudgetOfLargeCollection) {
   world_.run_for(5s);
   restart_shard(0);
   world_.run_for(10min);
-  EXPECT_NEAR(get_statistics(0).document_count(), 800, 2);
-  EXPECT_LE(shards_[0]->get_counter("waybill_statistics_scanned_bytes_total"),
-            2 * options_.max_segment_bytes);
+  EXPECT_EQ(get_statistics(0).document_count(), 800);
+  EXPECT_LE(get_scanned_bytes(0), 2 * options_.max_segment_bytes);
 }
 
-TEST_F(StatisticsTest, CheckpointBoundsTheRemovalsOfSmallDocuments) {
-  constexpr std::int32_t small_count = 9000;
-  constexpr std::int32_t large_count = 64;
+TEST_F(StatisticsTest, CountIsExactAfterMoreRemovalsThanTheJournalHolds) {
+  constexpr std::int32_t document_count = 9000;
   options_ = {};
-  options_.min_segment_bytes = options_.max_segment_bytes = 8 * mebibyte;
   options_.statistics_checkpoint_interval = 1h;
   restart_shard(0);
-  insert_documents(small_count);
-  const std::string fields = fmt::format("'scan': '{}'", std::string(256 * kibibyte, 'x'));
-  for (std::int32_t id = 0; id < large_count; ++id)
-    ASSERT_TRUE(send_write(0, make_write(make_insert(small_count + id, fields))).ok());
+  insert_documents(document_count);
   world_.run_for(5s);
-  ASSERT_EQ(get_statistics(0).document_count(), small_count + large_count);
-
-  for (std::int32_t id = 0; id < small_count; ++id) remove_document(0, id);
-  world_.run_for(1s);
+  for (std::int32_t id = 64; id < document_count; ++id) remove_document(0, id);
   // The successor measures nothing again.
   options_.max_segment_bytes = 0;
   restart_shard(0);
-  EXPECT_LE(get_statistics(0).document_count(), large_count + 8192);
+  EXPECT_EQ(get_size(0).document_count(), 64);
+  EXPECT_EQ(get_scanned_bytes(0), 0);
 }
 
 TEST_F(StatisticsTest, CheckpointForgetsARangeBeforeItReturns) {
@@ -94,22 +91,86 @@ TEST_F(StatisticsTest, CheckpointForgetsARangeBeforeItReturns) {
   move_range(1, {.max = make_id_key(100)});
   restart_shard(0);
   world_.run_for(5s);
-  EXPECT_NEAR(get_size(0).document_count(), 700, 2);
+  EXPECT_EQ(get_size(0).document_count(), 700);
 }
 
-TEST_F(StatisticsTest, EachFailoverAddsToThePossibleExcess) {
+TEST_F(StatisticsTest, FailoversLeaveTheCountExact) {
   options_.max_segment_bytes = 4 * document_bytes_;
   options_.statistics_checkpoint_interval = 1h;
   restart_shard(0);
   insert_documents(800);
   world_.run_for(5s);
-  constexpr std::int32_t failover_count = 12;
-  for (std::int32_t id = 0; id < failover_count; ++id) {
-    remove_document(0, id);
+  // No removal then makes a checkpoint due.
+  options_.min_segment_bytes = 1024 * document_bytes_;
+  options_.max_segment_bytes = 0;
+  for (std::int32_t id = 0; id < 12; ++id) {
     restart_shard(0);
-    world_.run_for(1s);
+    remove_document(0, id);
+    if (id % 3 == 0) EXPECT_EQ(get_size(0).document_count(), 799 - id);
   }
-  EXPECT_GE(get_size(0).max_excess_count(), failover_count * 8192);
+  restart_shard(0);
+  EXPECT_EQ(get_size(0).document_count(), 788);
+  EXPECT_EQ(get_size(0).document_bytes(), 788 * document_bytes_);
+  EXPECT_EQ(get_scanned_bytes(0), 0);
+}
+
+TEST_F(StatisticsTest, RenameKeepsTheCountWithoutAScan) {
+  options_.max_segment_bytes = 4 * document_bytes_;
+  restart_shard(0);
+  insert_documents(800);
+  world_.run_for(15s);
+  const std::uint64_t scanned_bytes = get_scanned_bytes(0);
+  messages::RenameIncarnationRequest rename;
+  *rename.mutable_metadata() = metadata_;
+  rename.mutable_metadata()->set_name("ravelo.renamed");
+  rename.mutable_metadata()->set_key_version(7);
+  ASSERT_TRUE(call_shard(0, methods::rename_incarnation, rename).ok());
+  EXPECT_EQ(get_statistics(0).document_count(), 800);
+  EXPECT_EQ(get_scanned_bytes(0), scanned_bytes);
+
+  options_.max_segment_bytes = 0;
+  restart_shard(0);
+  EXPECT_EQ(get_statistics(0).document_count(), 800);
+  EXPECT_EQ(get_scanned_bytes(0), 0);
+}
+
+TEST_F(StatisticsTest, CountWaitsForTheMeasurementOfAMovedRange) {
+  options_.scan_batch_bytes = 4 * document_bytes_;
+  store_options_.maintenance_bytes_per_second = 8 * kibibyte;
+  restart_shard(1);
+  insert_documents(800);
+  move_range(0, {.min = make_id_key(100)});
+  EXPECT_EQ(get_size(1).document_count(), 700);
+  EXPECT_EQ(get_size(0).document_count(), 100);
+}
+
+TEST_F(StatisticsTest, NewPrimaryMeasuresEverySegmentAgainInTime) {
+  insert_documents(40);
+  world_.run_for(15s);
+  const std::uint64_t scanned_bytes = 40 * document_bytes_;
+  options_.max_segment_bytes = scanned_bytes / 4;
+  restart_shard(0);
+  world_.run_for(1min);
+  EXPECT_LT(get_scanned_bytes(0), scanned_bytes);
+  world_.run_for(1h);
+  EXPECT_EQ(get_scanned_bytes(0), scanned_bytes);
+}
+
+class OldVersionStatisticsTest : public StatisticsTest {
+ protected:
+  OldVersionStatisticsTest() { options_.replication.initial_set.set_cluster_version(0); }
+};
+
+TEST_F(OldVersionStatisticsTest, CountIsMeasuredAgainInsteadOfJournaled) {
+  insert_documents(40);
+  world_.run_for(15s);
+  remove_document(0, 0);
+  EXPECT_EQ(shards_[0]->count_keys(std::string(segment_tag)), 1);
+  options_.max_segment_bytes = 0;
+  restart_shard(0);
+  world_.run_for(15s);
+  EXPECT_EQ(get_scanned_bytes(0), 0);
+  EXPECT_EQ(get_size(0).document_count(), 39);
 }
 
 TEST_F(StatisticsTest, NewPrimaryReportsThatItsLoadIsUnknown) {
