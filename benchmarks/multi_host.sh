@@ -17,7 +17,8 @@
 #   MOVE_INTERVAL_MS how often `run` moves a range (default: never)
 #   WAYBILL          the binary (default: build/release/waybill)
 #
-# Usage: multi_host.sh start            starts this host's nodes, echo and sampler, unless they are running
+# Usage: multi_host.sh start            starts this host's nodes, echo and sampler, unless they are running;
+#                                       waits until the config members of all hosts run
 #        multi_host.sh setup            adds the shards and creates the ranges
 #        multi_host.sh load             inserts the shipments
 #        multi_host.sh run NAME START SCHEDULE [BENCH_FLAG]...
@@ -107,10 +108,24 @@ start_node() {
     </dev/null >>"$log_directory/$name.log" 2>&1 &
 }
 
+# Every host gets the same answer from `cluster init` until `setup` has added a shard, and from
+# `cluster status` afterwards.
+add_cluster_uuid() {
+  local line
+  until grep -q cluster_uuid "$cluster_file"; do
+    line=$("$waybill" cluster init --settings "$cluster_file" ||
+      print_status | sed -n 's/.* cluster_uuid=\(.*\)/cluster_uuid = "\1"/p') || true
+    [[ -z $line ]] || echo "$line" >>"$cluster_file"
+  done
+}
+
 start_nodes() {
   local member shard router address
   for member in 0 1 2; do
     start_node config "config-$member" "$(get_member_address "$SHARD_COUNT" $member)"
+  done
+  add_cluster_uuid
+  for member in 0 1 2; do
     for ((shard = 0; shard < SHARD_COUNT; shard++)); do
       address=$(get_member_address $shard $member)
       [[ ${address%:*} == "$host" ]] || continue

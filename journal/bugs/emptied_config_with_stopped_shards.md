@@ -1,20 +1,15 @@
-# An emptied config service accepts a new shard while all former shards are down
+# An emptied config service accepted a new shard while all former shards were down
 
-**Found by:** Reading the first fix, `emptied_config_accepts_shard.md` (a model). Still open.
+**Found by:** Reading the first fix, `emptied_config_accepts_shard.md` (a model).
 
-**Symptom:** After `addShard` of an unused shard, a restarted router finds 0 of 100 documents, until a former shard starts.
+**Symptom:** After `addShard` of an unused shard, a restarted router found 0 of 100 documents and acknowledged inserts. Once the former
+shard ran again, `recover-config` failed with either set of shards.
 
-**Why no fix is possible:** The nodes that can reach one another are three empty config members, an empty shard and routers without
-state. Their disks, settings and messages are those of a cluster's first start, and so is the operator's `addShard`. Whatever refuses
-here refuses every first start.
+**Cause:** Three empty config members, an empty shard and routers without state had the disks, settings and messages of a cluster's first start.
 
-| Option | Why not |
-|---|---|
-| Wait longer for former shards | They can be down for longer |
-| A command or flag that declares a new cluster | The first `addShard` is that declaration; a script that repeats the set-up would repeat the flag |
-| The config service's identifier in the settings | It does not exist at the first start, and unchanged settings bring the case back |
-| A record on the routers' hosts | Routers have no disk, and can start on new hosts |
+**Wrong guess:** We called this unfixable, because whatever refuses here would refuse every first start. That holds only while the two
+situations look alike. A value that the first start puts into the settings makes them differ.
 
-Until that `addShard`, every request fails with an error that names the loss.
+**Fix:** See [cluster_identity.md](../cluster_identity.md).
 
-**Test:** `tests/regressions/known/emptied_config_with_stopped_shards.py`, which is expected to fail.
+**Tests:** `tests/regressions/known/emptied_config_with_stopped_shards.py` and `tests/regressions/identity/emptied_config_forms_no_cluster.py`.

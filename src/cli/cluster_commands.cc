@@ -43,6 +43,7 @@ void register_cluster_commands(CLI::App& app, int& exit_code) {
   parent.require_subcommand(1);
   ClusterCommands commands(parent, exit_code);
   register_local_commands(commands);
+  register_lifecycle_commands(commands);
   register_status_command(commands);
   register_repair_commands(commands);
 }

@@ -53,6 +53,7 @@ class ClusterCommands {
 };
 
 void register_local_commands(ClusterCommands& commands);
+void register_lifecycle_commands(ClusterCommands& commands);
 void register_status_command(ClusterCommands& commands);
 void register_repair_commands(ClusterCommands& commands);
 

@@ -4,6 +4,7 @@
 
 #include "cluster/node_process.h"
 #include "messages/catalog_command.h"
+#include "messages/cluster_methods.h"
 #include "messages/config_methods.h"
 #include "messages/shard_record.h"
 #include "replication/membership.h"
@@ -88,6 +89,13 @@ Status check_trust_needed(const std::vector<node::MemberReport>& reports, const 
                     fmt::join(recovering_names, ", "));
 }
 
+rpc::Identity make_operator_identity(const node::Settings& settings) {
+  rpc::Identity identity{
+      .cluster_id = settings.cluster_id, .member_name = "operator", .may_lack_cluster_uuid = true};
+  identity.cluster->uuid = settings.cluster_uuid;
+  return identity;
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Administrator>> Administrator::connect(const node::Settings& settings) {
@@ -112,7 +120,7 @@ Status Administrator::reload_credentials() {
 Administrator::Administrator(const node::Settings& settings)
     : settings_(settings),
       runtime_({.log_level = LogLevel::off}),
-      client_(runtime_, {settings.cluster_id, "operator"}),
+      client_(runtime_, make_operator_identity(settings)),
       observer_(runtime_, client_, node::make_config_set(settings)) {}
 
 std::vector<node::MemberReport> Administrator::query_members(
@@ -179,6 +187,48 @@ Result<replication::ReplicaSet> Administrator::find_replica_set(const std::strin
                     name);
 }
 
+template <typename Request>
+Result<messages::ClusterDescription> Administrator::call_lifecycle_method(
+    rpc::Method<Request, messages::ClusterDescription> method, const Request& request) {
+  replication::ReplicaSetClient& config = observer_.get_config_client();
+  const MonotonicTime deadline = runtime_.get_deadline_after(operation_timeout);
+  while (true) {
+    auto reply = runtime_.run_task(config.call_primary_idempotent(method, request, deadline));
+    if (reply.ok()) return reply;
+    if (reply.error().code == ErrorCode::command_not_found) {
+      return make_error(ErrorCode::illegal_operation,
+                        "the config primary runs an earlier release; upgrade every node first");
+    }
+    if (reply.error().code != ErrorCode::timeout) return reply;
+    if (runtime_.get_monotonic_time() >= deadline) {
+      std::vector<std::string> causes = list_problems(query_members({config.get_replica_set()}));
+      causes.insert(causes.begin(), reply.error().message);
+      return make_error(ErrorCode::timeout, "{}", fmt::join(causes, "\n  "));
+    }
+    runtime_.run_task(pause_polling(runtime_));
+  }
+}
+
+Result<messages::ClusterDescription> Administrator::initialize_cluster() {
+  if (!settings_.cluster_uuid.empty()) {
+    return make_error(ErrorCode::already_initialized,
+                      "the settings have cluster_uuid={}, so the cluster has been formed. If its "
+                      "config members have lost their data, see 'A lost config service' in "
+                      "operations.md",
+                      settings_.cluster_uuid);
+  }
+  messages::InitializeClusterRequest request;
+  request.set_cluster_version(to_underlying(newest_cluster_version));
+  return call_lifecycle_method(messages::cluster_methods::initialize_cluster, request);
+}
+
+Result<messages::ClusterDescription> Administrator::finalize_upgrade(
+    const std::vector<std::string>& lost_shard_names) {
+  messages::FinalizeUpgradeRequest request;
+  request.mutable_lost_shard_names()->Assign(lost_shard_names.begin(), lost_shard_names.end());
+  return call_lifecycle_method(messages::cluster_methods::finalize_upgrade, request);
+}
+
 Result<messages::ListShardsReply> Administrator::list_current_shards() {
   messages::ListShardsRequest request;
   // The registration waits for that, except for a lost shard.
@@ -203,13 +253,6 @@ Status Administrator::register_shard(const replication::ReplicaSet& shard, bool 
     }
     runtime_.run_task(pause_polling(runtime_));
   }
-}
-
-Status Administrator::register_first_shard(const replication::ReplicaSet& shard) {
-  ASSIGN_OR_RETURN(const messages::ListShardsReply list, list_current_shards());
-  messages::AddShardRequest request;
-  request.set_is_new_cluster(true);
-  return send_registration(shard, list, std::move(request));
 }
 
 Status Administrator::update_registration(const replication::ReplicaSet& shard) {

@@ -3,6 +3,7 @@
 #include <memory>
 #include <string>
 
+#include "messages/cluster.pb.h"
 #include "node/cluster_observer.h"
 #include "node/cluster_problems.h"
 #include "node/settings.h"
@@ -15,7 +16,8 @@ namespace waybill::cluster {
 // operation blocks.
 class Administrator {
  public:
-  // Uses cluster_id, config_members and credentials_directory of any node's `settings`.
+  // Uses cluster_id, cluster_uuid, config_members and credentials_directory of any node's
+  // `settings`.
   static Result<std::unique_ptr<Administrator>> connect(const node::Settings& settings);
 
   RealRuntime& get_runtime() { return runtime_; }
@@ -37,10 +39,13 @@ class Administrator {
   Result<replication::ReplicaSet> find_replica_set(const std::string& name,
                                                    bool may_use_settings = false);
 
+  // See messages/cluster.proto for these two. The first refuses settings that have a cluster_uuid.
+  Result<messages::ClusterDescription> initialize_cluster();
+  Result<messages::ClusterDescription> finalize_upgrade(
+      const std::vector<std::string>& lost_shard_names);
+
   // See AddShardRequest for `accepts_data_loss`.
   Status register_shard(const replication::ReplicaSet& shard, bool accepts_data_loss = false);
-  // For a cluster that has never had a shard.
-  Status register_first_shard(const replication::ReplicaSet& shard);
   // `member_name` is a member of `replica_set`. Refuses a member on which it would have no effect,
   // and waits for the election if enough members can then vote.
   Status trust_disk(const replication::ReplicaSet& replica_set, const std::string& member_name);
@@ -55,6 +60,10 @@ class Administrator {
  private:
   explicit Administrator(const node::Settings& settings);
 
+  // Repeats the request while the config primary is late.
+  template <typename Request>
+  Result<messages::ClusterDescription> call_lifecycle_method(
+      rpc::Method<Request, messages::ClusterDescription> method, const Request& request);
   Result<messages::ListShardsReply> list_current_shards();
   // Tells the config service the members of `shard`. Never registers one that it does not list.
   Status update_registration(const replication::ReplicaSet& shard);

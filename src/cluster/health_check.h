@@ -10,7 +10,13 @@ namespace waybill::cluster {
 
 enum class Health : std::uint8_t { unreachable, listening, ready };
 
+struct NodeProbe {
+  Health health = Health::unreachable;
+  // Empty if the node is unreachable.
+  std::string release;
+};
+
 // Requests /ready from each node's HTTP port, all at once.
-std::vector<Health> check_health(RealRuntime& runtime, const std::vector<NodeLayout>& nodes);
+std::vector<NodeProbe> probe_nodes(RealRuntime& runtime, const std::vector<NodeLayout>& nodes);
 
 }  // namespace waybill::cluster

@@ -67,6 +67,8 @@ Status parse_layout(const toml::table& table, Layout& layout) {
                       format_version, layout_format_version);
   }
   layout.cluster_id = table["cluster_id"].value_or("");
+  layout.cluster_uuid = table["cluster_uuid"].value_or("");
+  layout.awaits_init = table["awaits_init"].value_or(false);
   layout.next_port = table["next_port"].value_or(0U);
   const toml::array* nodes = table["nodes"].as_array();
   const toml::array* unregistered_shards = table["unregistered_shards"].as_array();
@@ -215,6 +217,8 @@ Status save_layout(FileSystem& file_system, const Layout& layout) {
   for (const auto& [name, value] : layout.settings) settings.insert(name, value);
   const toml::table table{{"format_version", layout_format_version},
                           {"cluster_id", layout.cluster_id},
+                          {"cluster_uuid", layout.cluster_uuid},
+                          {"awaits_init", layout.awaits_init},
                           {"next_port", layout.next_port},
                           {"unregistered_shards", unregistered_shards},
                           {"settings", settings},
@@ -229,6 +233,7 @@ std::string format_node_settings(const Layout& layout, const NodeLayout& node) {
                     {"metrics_listen", node.get_metrics_address()},
                     {"config_members", format_members(layout, node::config_set_name, node)},
                     {"pid_file", layout.get_pid_path(node)}};
+  if (!layout.cluster_uuid.empty()) table.insert("cluster_uuid", layout.cluster_uuid);
   for (const auto& [name, value] : layout.settings) table.insert(name, value);
   if (node.role != Role::router) {
     table.insert("data_directory", layout.get_data_directory(node));

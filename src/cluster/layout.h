@@ -68,6 +68,10 @@ struct Layout {
   // Absolute. Not stored, so the directory can be moved.
   std::string directory;
   std::string cluster_id;
+  // Empty until `cluster init` or finalize-upgrade has returned it.
+  std::string cluster_uuid;
+  // The next start forms the cluster.
+  bool awaits_init = false;
   // Wider than a port, so that it can be 65536.
   std::uint32_t next_port = 0;
   // Applied to every node.

@@ -35,6 +35,7 @@ Result<Layout> create_layout(FileSystem& file_system, const std::string& directo
   std::random_device random;
   Layout layout{.directory = directory,
                 .cluster_id = fmt::format("{:08x}{:08x}", random(), random()),
+                .awaits_init = true,
                 .next_port = options.base_port.value_or(StartOptions::default_base_port)};
   std::vector<NodeLayout> nodes;
   while (nodes.size() < options.router_count.value_or(StartOptions::default_router_count)) {
@@ -139,6 +140,7 @@ Result<LocalCluster> LocalCluster::start(const std::string& directory,
   RETURN_IF_ERROR(cluster.administrator_->check_certificates());
   RETURN_IF_ERROR(check_host(cluster.get_runtime(), cluster.layout_, cluster.layout_.nodes));
   RETURN_IF_ERROR(save_layout(file_system, cluster.layout_));
+  if (cluster.layout_.awaits_init) RETURN_IF_ERROR(cluster.initialize());
   RETURN_IF_ERROR(cluster.start_and_register(std::vector(cluster.layout_.nodes)));
   return cluster;
 }
@@ -154,19 +156,28 @@ Status LocalCluster::update_layout(const std::function<Status()>& edit) {
   return save_layout(file_system, layout_);
 }
 
+Status LocalCluster::initialize() {
+  RETURN_IF_ERROR(start_nodes(get_runtime(), layout_, layout_.select_nodes(Role::config)));
+  ASSIGN_OR_RETURN(const messages::ClusterDescription cluster,
+                   administrator_->initialize_cluster());
+  return record_cluster(cluster);
+}
+
+Status LocalCluster::record_cluster(const messages::ClusterDescription& cluster) {
+  return update_layout([&] {
+    layout_.cluster_uuid = cluster.cluster_uuid();
+    layout_.awaits_init = false;
+    return Status();
+  });
+}
+
 Status LocalCluster::start_and_register(const std::vector<NodeLayout>& nodes) {
   RETURN_IF_ERROR(start_nodes(get_runtime(), layout_, nodes));
   RETURN_IF_ERROR(wait_until_serving(*administrator_, layout_, nodes));
   if (layout_.unregistered_shards.empty()) return {};
   const std::vector<std::string> names = layout_.unregistered_shards;
-  // The other set is the config service.
-  const bool is_new_cluster = names.size() + 1 == layout_.get_replica_sets().size();
-  for (const std::string& name : names) {
-    const replication::ReplicaSet shard = layout_.get_replica_set(name);
-    RETURN_IF_ERROR(is_new_cluster && name == names.front()
-                        ? administrator_->register_first_shard(shard)
-                        : administrator_->register_shard(shard));
-  }
+  for (const std::string& name : names)
+    RETURN_IF_ERROR(administrator_->register_shard(layout_.get_replica_set(name)));
   return update_layout([&] {
     for (const std::string& name : names) std::erase(layout_.unregistered_shards, name);
     return Status();
@@ -188,14 +199,16 @@ std::string LocalCluster::describe_nodes() {
   };
 
   const std::vector<NodeLayout> routers = layout_.select_nodes(Role::router);
-  const std::vector<Health> health = check_health(get_runtime(), routers);
+  const std::vector<NodeProbe> probes = probe_nodes(get_runtime(), routers);
   for (std::size_t index = 0; index < routers.size(); ++index) {
     builder.begin_document("")
         .append_string("name", routers[index].name)
         .append_string("role", "router")
-        .append_string("state", health[index] == Health::unreachable ? "unreachable" : "running")
+        .append_string("state",
+                       probes[index].health == Health::unreachable ? "unreachable" : "running")
         .append_string("address", routers[index].get_address())
         .append_int32("port", routers[index].port);
+    if (!probes[index].release.empty()) builder.append_string("release", probes[index].release);
     finish_node(routers[index]);
   }
   const auto reports = administrator_->query_members(layout_.get_replica_sets());
@@ -205,10 +218,11 @@ std::string LocalCluster::describe_nodes() {
   }
   std::vector<node::Problem> problems = administrator_->find_problems(reports);
   for (std::size_t index = 0; index < routers.size(); ++index) {
-    if (health[index] != Health::unreachable) continue;
+    if (probes[index].health != Health::unreachable) continue;
     problems.push_back({false, routers[index].name + " is unreachable"});
   }
-  node::append_problems(builder.end_nested(), problems);
+  node::append_cluster_fields(builder.end_nested(), reports);
+  node::append_problems(builder, problems);
   return builder.finish();
 }
 

@@ -47,6 +47,9 @@ class LocalCluster {
   // Deletes the files that the cluster created, and the directory if nothing else is in it.
   Status destroy();
 
+  // Puts the cluster's UUID into the settings of the nodes that start from now on.
+  Status record_cluster(const messages::ClusterDescription& cluster);
+
   // Starts a new shard, and returns it.
   Result<replication::ReplicaSet> add_shard(bool should_register);
   // Replaces a member with a new one on new ports, and returns that one. Resumes an interrupted
@@ -61,6 +64,8 @@ class LocalCluster {
   RealRuntime& get_runtime() { return administrator_->get_runtime(); }
   // Applies `edit` to the stored layout, which another command may have changed, and saves it.
   Status update_layout(const std::function<Status()>& edit);
+  // Starts the config members and forms the cluster.
+  Status initialize();
   Status start_and_register(const std::vector<NodeLayout>& nodes);
 
   Layout layout_;

@@ -17,11 +17,11 @@ struct Column {
   std::string_view title;
   std::string_view field;
 };
-constexpr std::array columns{Column{"NAME", "name"},    Column{"SHARD", "shard"},
-                             Column{"STATE", "state"},  Column{"ADDRESS", "address"},
-                             Column{"PID", "pid"},      Column{"HTTP", "metrics_port"},
-                             Column{"TERM", "term"},    Column{"APPLIED", "applied_index"},
-                             Column{"LAG_MS", "lag_ms"}};
+constexpr std::array columns{Column{"NAME", "name"},     Column{"SHARD", "shard"},
+                             Column{"STATE", "state"},   Column{"ADDRESS", "address"},
+                             Column{"PID", "pid"},       Column{"HTTP", "metrics_port"},
+                             Column{"TERM", "term"},     Column{"APPLIED", "applied_index"},
+                             Column{"LAG_MS", "lag_ms"}, Column{"RELEASE", "release"}};
 
 std::string format_cell(ValueView value) {
   if (value.is_string()) return std::string(value.as_string());
@@ -39,6 +39,14 @@ std::string format_note(DocumentView node) {
   if (node.get("damage").is_string()) return "damaged data: " + format_cell(node.get("damage"));
   const std::string waiting_for = format_cell(node.get("waiting_for"));
   return waiting_for.empty() ? format_cell(node.get("error")) : "waiting for " + waiting_for;
+}
+
+std::string format_cluster_line(DocumentView status) {
+  const std::string version = format_cell(status.get("cluster_version"));
+  if (version.empty()) return {};
+  const std::string uuid = format_cell(status.get("cluster_uuid"));
+  return fmt::format("cluster_version={}{}{}\n", version,
+                     uuid.empty() ? "" : " cluster_uuid=", uuid);
 }
 
 }  // namespace
@@ -71,6 +79,7 @@ std::string format_status_table(DocumentView status) {
   }
   std::string text;
   for (const std::string& line : lines) text += boost::trim_right_copy(line) + '\n';
+  text += format_cluster_line(status);
   for (const std::string& warning : list_problems(status, "warning")) {
     text += fmt::format("warning: {}\n", warning);
   }

@@ -70,14 +70,14 @@ Status wait_until_listening(RealRuntime& runtime, const Layout& layout,
                             const std::map<std::string, pid_t>& pids) {
   Status status;
   const auto poll_nodes = [&] {
-    const std::vector<Health> health = check_health(runtime, pending);
+    const std::vector<NodeProbe> probes = probe_nodes(runtime, pending);
     std::vector<NodeLayout> remaining;
     for (std::size_t index = 0; index < pending.size(); ++index) {
       if (has_child_exited(pids.at(pending[index].name))) {
         status = describe_exit(layout, pending[index]);
         return true;
       }
-      if (health[index] == Health::unreachable) remaining.push_back(pending[index]);
+      if (probes[index].health == Health::unreachable) remaining.push_back(pending[index]);
     }
     pending = std::move(remaining);
     return pending.empty();
@@ -89,10 +89,10 @@ Status wait_until_listening(RealRuntime& runtime, const Layout& layout,
 }
 
 void remove_ready_nodes(RealRuntime& runtime, std::vector<NodeLayout>& nodes) {
-  const std::vector<Health> health = check_health(runtime, nodes);
+  const std::vector<NodeProbe> probes = probe_nodes(runtime, nodes);
   std::vector<NodeLayout> remaining;
   for (std::size_t index = 0; index < nodes.size(); ++index) {
-    if (health[index] != Health::ready) remaining.push_back(std::move(nodes[index]));
+    if (probes[index].health != Health::ready) remaining.push_back(std::move(nodes[index]));
   }
   nodes = std::move(remaining);
 }

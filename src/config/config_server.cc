@@ -13,7 +13,9 @@
 #include "config/operations/collection_coordinator.h"
 #include "config/operations/migration_coordinator.h"
 #include "config/reconciliation/catalog_verifier.h"
+#include "config/reconciliation/claim_reports.h"
 #include "config/reconciliation/shard_reset.h"
+#include "config/topology/cluster_lifecycle.h"
 #include "config/topology/membership_monitor.h"
 
 namespace waybill::config {
@@ -49,11 +51,14 @@ struct ConfigServer::Components {
             runtime, options, client, log.get_catalog(),
             [this] { return log.get_replica().get_replica_set().id(); },
             std::bind_front(&CatalogVerifier::wait_for_shard, &verifier)),
-        context{runtime, options, log, log.get_catalog(), shards, verifier},
-        verifier(context, server),
+        context{runtime, options, log, log.get_catalog(), shards, verifier, claim_reports},
+        verifier(context),
+        claim_reports(context, server),
         reads(context, server),
         relay(runtime, server, log),
-        commands(context, server, balancer_round_count) {}
+        commands(context, server, balancer_round_count) {
+    register_lifecycle_handlers(context, server);
+  }
 
   void handle_role_change(bool is_primary) {
     primary_tasks.reset();
@@ -71,6 +76,7 @@ struct ConfigServer::Components {
   ShardConnections shards;
   Context context;
   CatalogVerifier verifier;
+  ClaimReports claim_reports;
   std::uint64_t balancer_round_count = 0;
   ReadService reads;
   RouterRelay relay;

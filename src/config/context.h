@@ -7,6 +7,7 @@
 namespace waybill::config {
 
 class CatalogVerifier;
+class ClaimReports;
 
 // What the parts of one config member share. Everything here outlives them.
 struct Context {
@@ -16,6 +17,7 @@ struct Context {
   const Catalog& catalog;
   ShardConnections& shards;
   CatalogVerifier& verifier;
+  const ClaimReports& claim_reports;
 
   // For the primary's own tasks, which a step-down cancels: commits one change of `planner`, and
   // retries while a leadership transfer refuses it. The planner must not fail.

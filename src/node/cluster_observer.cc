@@ -49,6 +49,7 @@ Task<std::string> ClusterObserver::describe_members() {
 
   document::Builder builder;
   builder.append_string("cluster_id", client_.get_identity().cluster_id);
+  append_cluster_fields(builder, reports);
   std::vector<Problem> problems =
       find_problems(reports, known_shards_.config_set_id() != 0 ? &known_shards_ : nullptr);
   if (!shards.ok()) {

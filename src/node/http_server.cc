@@ -6,6 +6,7 @@
 #include <boost/beast/http/parser.hpp>
 
 #include "base/bytes.h"
+#include "node/version.h"
 #include "runtime/buffered_stream.h"
 #include "security/scram.h"
 
@@ -39,6 +40,7 @@ std::string format_header(const HttpResponse& response) {
       "HTTP/1.1 {} {}\r\n"
       "Content-Type: {}\r\n"
       "Content-Length: {}\r\n"
+      "Server: waybill/{}\r\n"
       "Connection: close\r\n"
       "Allow: GET, HEAD\r\n"
       "Cache-Control: no-store\r\n"
@@ -47,7 +49,7 @@ std::string format_header(const HttpResponse& response) {
       "{}\r\n",
       response.status,
       std::string_view(http::obsolete_reason(http::int_to_status(response.status))),
-      response.content_type, response.body.size(),
+      response.content_type, response.body.size(), get_product_version(),
       response.status == 401 ? "WWW-Authenticate: Basic realm=\"waybill\"\r\n" : "");
 }
 

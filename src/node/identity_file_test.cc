@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/cluster_uuid.h"
 #include "simulated_runtime/simulated_runtime.h"
 
 namespace waybill::node {
@@ -9,7 +10,7 @@ namespace {
 
 class IdentityFileTest : public testing::Test {
  protected:
-  Status claim(const rpc::Identity& identity) {
+  Result<DirectoryCluster> claim(const rpc::Identity& identity) {
     return claim_data_directory(runtime_.get_file_system(), "/data", identity);
   }
 
@@ -26,12 +27,25 @@ TEST_F(IdentityFileTest, RefusesAnotherMemberOrCluster) {
   EXPECT_TRUE(claim(owner_).ok());
 }
 
+TEST_F(IdentityFileTest, ChangesItsFormatOnlyWithTheClusterVersion) {
+  FileSystem& file_system = runtime_.get_file_system();
+  EXPECT_EQ(claim(owner_).value(), DirectoryCluster());
+  EXPECT_THAT(read_file(file_system, "/data/identity").value(),
+              testing::StartsWith("waybill data directory, format 1\n"));
+
+  const DirectoryCluster cluster{ClusterVersion::release_0_3, derive_cluster_uuid(7)};
+  ASSERT_TRUE(write_identity_file(file_system, "/data", owner_, cluster).ok());
+  EXPECT_EQ(claim(owner_).value(), cluster);
+  EXPECT_THAT(read_file(file_system, "/data/identity").value(),
+              testing::StartsWith("waybill data directory, format 2\n"));
+}
+
 TEST_F(IdentityFileTest, RefusesALaterFormatButRepairsDamage) {
   ASSERT_TRUE(claim(owner_).ok());
   runtime_.get_host().disk.corrupt_byte("/data/identity", 31);
   EXPECT_TRUE(claim(owner_).ok());
 
-  const std::string body = "waybill data directory, format 2\n";
+  const std::string body = "waybill data directory, format 99\n";
   const std::string content = fmt::format("{}{:016x}\n", body, compute_checksum(body));
   ASSERT_TRUE(replace_file(runtime_.get_file_system(), "/data/identity", content).ok());
   EXPECT_EQ(claim(owner_).error().code, ErrorCode::unsupported_format);

@@ -5,6 +5,8 @@
 #include "messages/failure_domain.h"
 #include "messages/node_methods.h"
 #include "node/settings.h"
+#include "node/version.h"
+#include "replication/membership.h"
 #include "replication/methods.h"
 #include "runtime/network.h"
 #include "runtime/task_group.h"
@@ -24,7 +26,9 @@ Task<MemberReport> query_member(rpc::Client& client, std::string set_name, rpc::
   MemberReport report{std::move(set_name), std::move(peer), std::move(status)};
   if (!report.status.ok()) co_return report;
   auto node = co_await client.call(messages::get_node_status_method, report.peer, {}, deadline);
-  if (node.ok()) report.node = *std::move(node);
+  if (!node.ok()) co_return report;
+  report.node = *std::move(node);
+  report.release = report.node.release().empty() ? unreported_release : report.node.release();
   co_return report;
 }
 
@@ -73,6 +77,23 @@ bool adopt_reported_members(std::vector<replication::ReplicaSet>& replica_sets,
   return has_changed;
 }
 
+void append_cluster_fields(document::Builder& builder, const std::vector<MemberReport>& reports) {
+  const replication::ReplicaSet* newest = nullptr;
+  for (const MemberReport& report : reports) {
+    if (report.set_name != config_set_name || !report.status.ok()) continue;
+    const replication::ReplicaSet& config_set = report.status->replica_set();
+    if (config_set.id() != 0 &&
+        (newest == nullptr || newest->cluster_version() < config_set.cluster_version())) {
+      newest = &config_set;
+    }
+  }
+  if (newest == nullptr) return;
+  builder.append_string("cluster_version",
+                        get_cluster_version_name(replication::get_cluster_version(*newest)));
+  if (!newest->cluster_uuid().empty())
+    builder.append_string("cluster_uuid", newest->cluster_uuid());
+}
+
 void append_member_fields(document::Builder& builder, const MemberReport& report) {
   const bool is_config = report.set_name == config_set_name;
   builder.append_string("name", report.peer.name)
@@ -93,6 +114,7 @@ void append_member_fields(document::Builder& builder, const MemberReport& report
     builder.append_integer(name, static_cast<std::int64_t>(count));
   };
   builder.append_string("failure_domain", report.get_failure_domain());
+  if (!report.release.empty()) builder.append_string("release", report.release);
   append_count("term", status.term());
   append_count("applied_index", status.applied_index());
   append_count("last_index", status.last_index());

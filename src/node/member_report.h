@@ -17,6 +17,8 @@ struct MemberReport {
   Result<replication::MemberStatus> status;
   // Empty if the member did not answer.
   messages::NodeStatus node;
+  // Likewise.
+  std::string release;
 
   std::string get_failure_domain() const;
 };
@@ -29,6 +31,10 @@ Task<std::vector<MemberReport>> query_members(Runtime& runtime, rpc::Client& cli
 // Updates each set to the newest membership in `reports`. Returns whether any member changed.
 bool adopt_reported_members(std::vector<replication::ReplicaSet>& replica_sets,
                             const std::vector<MemberReport>& reports);
+
+// Appends `cluster_version` and `cluster_uuid`, as far as the config members in `reports` know
+// them.
+void append_cluster_fields(document::Builder& builder, const std::vector<MemberReport>& reports);
 
 // Appends the fields of one element of `nodes` in `waybill cluster status --json`.
 void append_member_fields(document::Builder& builder, const MemberReport& report);

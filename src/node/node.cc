@@ -5,7 +5,7 @@
 #include "messages/node_methods.h"
 #include "messages/shard_record.h"
 #include "node/clock_monitor.h"
-#include "node/identity_file.h"
+#include "node/cluster_follower.h"
 #include "node/monitor.h"
 #include "node/version.h"
 #include "router/router.h"
@@ -38,7 +38,8 @@ Result<std::unique_ptr<Node>> Node::create(Runtime& runtime, Settings settings,
 Node::Node(Runtime& runtime, Settings settings)
     : runtime_(runtime),
       settings_(std::move(settings)),
-      client_(std::make_unique<rpc::Client>(runtime, make_identity(settings_))),
+      identity_(make_identity(settings_)),
+      client_(std::make_unique<rpc::Client>(runtime, identity_)),
       tasks_(runtime) {}
 
 Node::~Node() {
@@ -49,18 +50,18 @@ Status Node::start_router() {
   router::Options options = settings_.router;
   options.product_version = get_product_version();
   options.describe_cluster = [this] { return monitor_->get_observer().describe_members(); };
-  router_ = std::make_unique<router::Router>(runtime_, make_identity(settings_),
-                                             make_config_set(settings_), std::move(options));
+  router_ = std::make_unique<router::Router>(runtime_, identity_, make_config_set(settings_),
+                                             std::move(options));
   return router_->start(settings_.listen_address);
 }
 
 Status Node::start_member(storage::EngineFactory engine_factory) {
-  const rpc::Identity identity = make_identity(settings_);
   // The port is claimed first, so that a second process of this member changes no file.
-  server_ = std::make_unique<rpc::Server>(runtime_, identity);
+  server_ = std::make_unique<rpc::Server>(runtime_, identity_);
   RETURN_IF_ERROR(server_->listen(settings_.listen_address));
-  RETURN_IF_ERROR(
-      claim_data_directory(runtime_.get_file_system(), settings_.data_directory, identity));
+  ASSIGN_OR_RETURN(directory_cluster_, claim_data_directory(runtime_.get_file_system(),
+                                                            settings_.data_directory, identity_));
+  RETURN_IF_ERROR(adopt_cluster(identity_, directory_cluster_));
   server_->register_handler(messages::get_node_status_method,
                             [this](auto&& /*request*/) { return describe_node(); });
   ASSIGN_OR_RETURN(store_, storage::Store::open(runtime_, settings_.data_directory + "/store",
@@ -85,6 +86,8 @@ Status Node::start_member(storage::EngineFactory engine_factory) {
     replica_ = &config_server_->get_replica();
     tasks_.spawn(await_recovery(config_server_->start()));
   }
+  tasks_.spawn(
+      follow_cluster(runtime_, *replica_, identity_, settings_.data_directory, directory_cluster_));
   return {};
 }
 
@@ -117,12 +120,9 @@ replication::Options Node::make_replication_options() const {
   replication::Options options = settings_.replication;
   options.initial_set =
       settings_.role == Role::shard ? settings_.members : settings_.config_members;
-  options.initial_set.set_name(make_identity(settings_).set_name);
+  options.initial_set.set_name(identity_.set_name);
   options.is_initial_set_current = settings_.role == Role::config;
-  if (settings_.role == Role::config) {
-    options.announcement_wait = config_announcement_wait;
-    options.initial_set.set_cluster_version(to_underlying(newest_cluster_version));
-  }
+  if (settings_.role == Role::config) options.announcement_wait = config_announcement_wait;
   options.directory = settings_.data_directory + "/replication";
   options.marker_path = get_marker_path(settings_);
   return options;
@@ -135,6 +135,9 @@ Task<> Node::await_recovery(Task<Status> recovery) {
 
 Task<Result<messages::NodeStatus>> Node::describe_node() {
   messages::NodeStatus status;
+  status.set_release(std::string(get_product_version()));
+  status.set_newest_cluster_version(to_underlying(newest_cluster_version));
+  status.set_directory_cluster_version(to_underlying(directory_cluster_.version));
   status.set_failure_domain(settings_.failure_domain);
   status.set_clock_error_seconds(measure_clock_error(runtime_) / 1s);
   if (settings_.certificate_expiry) {

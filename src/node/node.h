@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "messages/node.pb.h"
+#include "node/identity_file.h"
 #include "node/settings.h"
 #include "runtime/task_group.h"
 #include "storage/engine.h"
@@ -66,6 +67,8 @@ class Node {
 
   Runtime& runtime_;
   Settings settings_;
+  const rpc::Identity identity_;
+  DirectoryCluster directory_cluster_;
   std::unique_ptr<storage::Store> store_;
   std::unique_ptr<rpc::Client> client_;
   // Only for a shard's member, which it outlives.

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <optional>
 
+#include "base/cluster_uuid.h"
 #include "base/local_path.h"
 #include "node/toml.h"
 #include "runtime/network.h"
@@ -51,6 +52,15 @@ struct FieldParser {
 
   Status operator()(Setting::Name field) const {
     RETURN_IF_ERROR(validate_name(text));
+    return (*this)(field.value);
+  }
+
+  Status operator()(Setting::Uuid field) const {
+    if (!is_cluster_uuid(text)) {
+      return make_error(ErrorCode::bad_value,
+                        "expected the UUID that 'waybill cluster init' has printed, got '{}'",
+                        text);
+    }
     return (*this)(field.value);
   }
 
@@ -133,6 +143,7 @@ struct FieldParser {
 struct FieldFormatter {
   std::string operator()(const auto* field) const { return fmt::to_string(*field); }
   std::string operator()(Setting::Name field) const { return *field.value; }
+  std::string operator()(Setting::Uuid field) const { return *field.value; }
   std::string operator()(Setting::Address field) const { return *field.value; }
   std::string operator()(Setting::Path field) const { return *field.value; }
   std::string operator()(Duration* field) const { return fmt::to_string(*field / 1.0ms); }

@@ -143,6 +143,8 @@ std::vector<Setting> list_identity_settings(Settings& settings) {
       {"name", Setting::Name{&settings.name}, "This node's name, unique in the cluster"},
       {"cluster_id", Setting::Name{&settings.cluster_id},
        "The cluster's name; nodes refuse peers and data with another"},
+      {"cluster_uuid", Setting::Uuid{&settings.cluster_uuid},
+       "What 'waybill cluster init' has printed; routers and shard members require it"},
       {"listen", Setting::Address{&settings.listen_address},
        "host:port, or a port on loopback; other interfaces require credentials_directory"},
       {"metrics_listen", Setting::Address{&settings.metrics_address},

@@ -17,6 +17,10 @@ struct Setting {
   struct Name {
     std::string* value;
   };
+  // A string that is_cluster_uuid accepts.
+  struct Uuid {
+    std::string* value;
+  };
   // "host:port", or a port on the loopback interface.
   struct Address {
     std::string* value;
@@ -31,8 +35,8 @@ struct Setting {
   };
   // A Duration is in milliseconds. A ReplicaSet is "name=host:port,name=host:port".
   using Field =
-      std::variant<std::string*, Name, Address, Path, bool*, std::uint32_t*, std::uint64_t*, Bytes,
-                   double*, Duration*, LogLevel*, replication::ReplicaSet*>;
+      std::variant<std::string*, Name, Uuid, Address, Path, bool*, std::uint32_t*, std::uint64_t*,
+                   Bytes, double*, Duration*, LogLevel*, replication::ReplicaSet*>;
 
   std::string_view name;
   Field field;

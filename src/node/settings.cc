@@ -58,6 +58,8 @@ rpc::Identity make_identity(const Settings& settings) {
   rpc::Identity identity{settings.cluster_id, settings.name};
   if (settings.role == Role::shard) identity.set_name = settings.set_name;
   if (settings.role == Role::config) identity.set_name = config_set_name;
+  identity.may_lack_cluster_uuid = settings.role == Role::config;
+  identity.cluster->uuid = settings.cluster_uuid;
   return identity;
 }
 

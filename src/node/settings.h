@@ -28,6 +28,8 @@ struct Settings {
   Role role = Role::router;
   std::string name;
   std::string cluster_id;
+  // From `waybill cluster init`. See is_required_in_settings.
+  std::string cluster_uuid;
   // A shard member's replica set.
   std::string set_name;
   // Members of one set belong in different failure domains. Empty: the host of the member's

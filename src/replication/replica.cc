@@ -245,6 +245,10 @@ void Replica::set_registry(RegistryReader read_registry) {
 
 MemberStatus Replica::get_status() const { return member_->describe_status(); }
 
+WaitAwaiter Replica::wait_for_replica_set(MonotonicTime deadline) {
+  return member_->get_consensus().get_members_condition().wait(deadline);
+}
+
 const ReplicaSet& Replica::get_replica_set() const {
   return member_->get_consensus().get_committed_members();
 }

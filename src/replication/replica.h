@@ -134,6 +134,8 @@ class Replica {
   MemberStatus get_status() const;
   // The last committed membership.
   const ReplicaSet& get_replica_set() const;
+  // Resumes when get_replica_set() may have changed.
+  WaitAwaiter wait_for_replica_set(MonotonicTime deadline);
 
  private:
   std::unique_ptr<LocalMember> member_;

@@ -227,6 +227,8 @@ class Client::Connection final : StreamHandler {
       return make_error(ErrorCode::protocol_error, "the server chose protocol version {}",
                         acceptance.version());
     }
+    RETURN_IF_ERROR(check_release(peer_.name, ClusterVersion{acceptance.newest_cluster_version()},
+                                  client_.identity_));
     version_ = acceptance.version();
     return {};
   }

@@ -3,9 +3,11 @@
 #include <compare>
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <string>
 
 #include "base/bytes.h"
+#include "base/cluster_version.h"
 #include "runtime/work_class.h"
 
 namespace google::protobuf {
@@ -68,6 +70,16 @@ struct VersionRange {
 // `oldest` never exceeds the previous release's `newest`. Release 0.2.0 has version 3.
 inline constexpr VersionRange supported_versions{3, 3};
 
+// The part of an Identity that a member learns while it runs.
+struct ClusterState {
+  // From the node's settings or its log. Empty if it has neither.
+  std::string uuid;
+  // Peers whose release does not support it are refused.
+  ClusterVersion version = ClusterVersion::release_0_2;
+  // Rises with each change, after which a server checks its open connections again.
+  std::uint64_t change_count = 0;
+};
+
 // What a node states and checks in the handshake.
 struct Identity {
   std::string cluster_id;
@@ -75,6 +87,11 @@ struct Identity {
   // Empty for a router.
   std::string set_name;
   VersionRange versions = supported_versions;
+  // True for config members and operators' commands, which run before the cluster has a UUID.
+  bool may_lack_cluster_uuid = false;
+  ClusterVersion newest_supported_version = newest_cluster_version;
+  // Shared by the copies that the node's server and clients hold.
+  std::shared_ptr<ClusterState> cluster = std::make_shared<ClusterState>();
 };
 
 inline constexpr std::size_t max_body_bytes = 128 * mebibyte;

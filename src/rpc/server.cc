@@ -56,10 +56,14 @@ class Server::Connection final : StreamHandler {
   }
 
   bool has_hello() const { return hello_.has_value(); }
+  // Returns null unless the caller has sent data after `since`.
+  const Hello* find_active_hello(MonotonicTime since) const {
+    return hello_ && input_time_ > since ? &hello_->hello : nullptr;
+  }
 
   void send_reply(Caller caller, const google::protobuf::MessageLite& reply,
                   std::span<const SharedField> shared_fields) {
-    Status status = check_set_id();
+    Status status = check_identity();
     if (!status.ok()) return send_error(caller, status.error());
     status = send_answer(FrameKind::reply, caller, reply, shared_fields);
     if (status.ok()) return;
@@ -134,9 +138,13 @@ class Server::Connection final : StreamHandler {
     return {};
   }
 
-  // A member with an empty disk learns its set's identifier while connections are open, and while
-  // their requests wait. So this precedes both the handler and the reply.
-  Status check_set_id() const {
+  // A member with an empty disk learns its set's identifier and its cluster while connections are
+  // open, and while their requests wait. So this precedes both the handler and the reply.
+  Status check_identity() {
+    if (cluster_change_count_ != server_.identity_.cluster->change_count) {
+      RETURN_IF_ERROR(check_cluster(hello_->hello, server_.identity_));
+      cluster_change_count_ = server_.identity_.cluster->change_count;
+    }
     if (hello_->target_set_id == 0) return {};
     const std::uint64_t set_id = server_.get_set_id_();
     if (set_id == 0 || set_id == hello_->target_set_id) return {};
@@ -251,7 +259,7 @@ class Server::Connection final : StreamHandler {
     Scheduler& scheduler = runtime_.get_scheduler();
     const MonotonicTime now = scheduler.get_recent_time();
     scheduler.record_request_delay(request.context.work_class, now - request.arrival_time);
-    Status status = check_set_id();
+    Status status = check_identity();
     if (now > request.context.deadline) {
       status =
           make_error(ErrorCode::timeout, "the request expired after {} ms in the queue of {}",
@@ -325,6 +333,8 @@ class Server::Connection final : StreamHandler {
     if (hello->offering_peer) return {};
     Acceptance acceptance;
     acceptance.set_version(hello->version);
+    acceptance.set_newest_cluster_version(
+        to_underlying(server_.identity_.newest_supported_version));
     return write_frame(*stream_, make_header(FrameKind::acceptance, 0), &acceptance);
   }
 
@@ -397,6 +407,7 @@ class Server::Connection final : StreamHandler {
     }
     start_requests();
     const MonotonicTime now = runtime_.get_scheduler().get_recent_time();
+    input_time_ = now;
     const bool is_credit_due = now >= forced_credit_time_ && hello_ && !hello_->offering_peer &&
                                (offset < data.size() || assembler_.count_admitted_bytes() > 0);
     if (is_credit_due) forced_credit_time_ = now + forced_credit_interval;
@@ -435,6 +446,9 @@ class Server::Connection final : StreamHandler {
   std::uint64_t id_;
   std::unique_ptr<Stream> stream_;
   std::optional<AcceptedHello> hello_;
+  // The ClusterState::change_count for which hello_ has passed check_cluster.
+  std::uint64_t cluster_change_count_ = 0;
+  MonotonicTime input_time_;
   // Requests that are queued or running.
   std::uint64_t unanswered_count_ = 0;
   std::uint64_t highest_call_id_ = 0;
@@ -513,6 +527,18 @@ void Server::extend_request_deadline(Duration timeout) {
     context.deadline = runtime_.get_deadline_after(timeout);
     return runtime_.get_scheduler().set_context(context);
   }
+}
+
+std::set<std::string> Server::list_outdated_callers(MonotonicTime since) const {
+  std::set<std::string> names;
+  for (const auto& [id, connection] : connections_) {
+    const Hello* hello = connection->find_active_hello(since);
+    if (hello != nullptr &&
+        ClusterVersion{hello->newest_cluster_version()} < identity_.newest_supported_version) {
+      names.insert(hello->sender_name());
+    }
+  }
+  return names;
 }
 
 Duration Server::measure_reply_delay() const {

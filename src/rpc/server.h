@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 #include <span>
 #include <string>
 #include <type_traits>
@@ -81,6 +82,9 @@ class Server {
 
   // When a fragment of a large request last arrived on any connection.
   MonotonicTime get_fragment_time() const { return fragment_time_; }
+
+  // The connected callers of an earlier release that have sent data after `since`.
+  std::set<std::string> list_outdated_callers(MonotonicTime since) const;
 
   const Identity& get_identity() const { return identity_; }
   // Makes the server refuse, with wrong_peer, callers whose Peer::set_id names another set.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "messages/catalog_command.h"
+#include "messages/cluster_methods.h"
 #include "messages/config_methods.h"
 
 namespace waybill::simulation {
@@ -38,7 +39,9 @@ Cluster::Cluster(simulated_runtime::World& world, ClusterOptions options)
       options_(std::move(options)),
       message_tap_(world),
       client_runtime_(world, client_host_name),
-      rpc_client_(client_runtime_, {cluster_id, client_host_name, ""}) {
+      rpc_client_(client_runtime_, {.cluster_id = cluster_id,
+                                    .member_name = client_host_name,
+                                    .may_lack_cluster_uuid = true}) {
   start_members(node::Role::config, config_set_name);
   for (int index = 0; index < options_.shard_count; ++index) start_shard();
   for (int index = 0; index < options_.router_count; ++index) {
@@ -46,7 +49,38 @@ Cluster::Cluster(simulated_runtime::World& world, ClusterOptions options)
   }
 }
 
+template <typename Request, typename Reply>
+Task<Result<Reply>> Cluster::call_config_until_accepted(rpc::Method<Request, Reply> method,
+                                                        Request request, MonotonicTime deadline) {
+  while (true) {
+    Result<Reply> reply =
+        co_await get_set_client(config_set_name)
+            .call_primary_idempotent(method, request, client_runtime_.get_deadline_after(2s));
+    if (reply.ok() || client_runtime_.get_monotonic_time() >= deadline) co_return reply;
+    co_await sleep_for(client_runtime_, 50ms);
+  }
+}
+
+// The routers and shards have been running without the setting, and restart with it.
+Task<Status> Cluster::initialize_cluster(MonotonicTime deadline) {
+  messages::InitializeClusterRequest request;
+  request.set_cluster_version(to_underlying(options_.initial_cluster_version));
+  CO_ASSIGN_OR_RETURN(const messages::ClusterDescription cluster,
+                      co_await call_config_until_accepted(
+                          messages::cluster_methods::initialize_cluster, request, deadline));
+  is_initialized_ = true;
+  options_.settings.cluster_uuid = cluster.cluster_uuid();
+  for (Process& process : processes_) {
+    process.set_cluster_uuid(cluster.cluster_uuid());
+    if (process.get_set_name() == config_set_name || !process.is_running()) continue;
+    process.kill();
+    process.start();
+  }
+  co_return {};
+}
+
 Task<Status> Cluster::register_shards(MonotonicTime deadline) {
+  if (!is_initialized_) CO_RETURN_IF_ERROR(co_await initialize_cluster(deadline));
   for (const std::string& name : shard_names_) {
     CO_RETURN_IF_ERROR(co_await register_shard(name, deadline));
   }
@@ -62,7 +96,6 @@ std::string Cluster::start_shard() {
 Task<Status> Cluster::register_shard(std::string name, MonotonicTime deadline) {
   messages::AddShardRequest request;
   request.set_name(name);
-  request.set_is_new_cluster(registered_names_.empty());
   request.set_min_shard_id(registered_names_.size() + 1);
   const replication::ReplicaSet replica_set = make_initial_set(name);
   for (const replication::Member& member : replica_set.members()) {
@@ -79,6 +112,12 @@ Task<Status> Cluster::register_shard(std::string name, MonotonicTime deadline) {
     if (client_runtime_.get_monotonic_time() >= deadline) co_return reply.error();
     co_await sleep_for(client_runtime_, 50ms);
   }
+}
+
+Task<Status> Cluster::finalize_upgrade(MonotonicTime deadline) {
+  CO_RETURN_IF_ERROR(co_await call_config_until_accepted(
+      messages::cluster_methods::finalize_upgrade, {}, deadline));
+  co_return {};
 }
 
 Process& Cluster::start_spare_member(const std::string& set_name) {

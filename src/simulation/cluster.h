@@ -20,6 +20,8 @@ struct ClusterOptions {
   int router_count = 2;
   // The tunables of every node. The cluster fills in names, addresses and directories.
   node::Settings settings;
+  // With release_0_2, the cluster is one that has been upgraded but not finalized.
+  ClusterVersion initial_cluster_version = newest_cluster_version;
 };
 
 // Routers, shards and the config service in one World, with a host named "client" that is never
@@ -29,10 +31,13 @@ class Cluster {
   // Starts the nodes. The shards serve nothing until register_shards has succeeded.
   Cluster(simulated_runtime::World& world, ClusterOptions options);
 
+  // First forms the cluster, unless an earlier call has.
   Task<Status> register_shards(MonotonicTime deadline);
   // Starts the members of another shard and returns its name.
   std::string start_shard();
   Task<Status> register_shard(std::string name, MonotonicTime deadline);
+  // Repeats finalize-upgrade until it succeeds or `deadline` has passed.
+  Task<Status> finalize_upgrade(MonotonicTime deadline);
   // Starts an empty node that waits to be added to the set.
   Process& start_spare_member(const std::string& set_name);
 
@@ -56,6 +61,10 @@ class Cluster {
   const node::Settings& get_settings() const { return options_.settings; }
 
  private:
+  template <typename Request, typename Reply>
+  Task<Result<Reply>> call_config_until_accepted(rpc::Method<Request, Reply> method,
+                                                 Request request, MonotonicTime deadline);
+  Task<Status> initialize_cluster(MonotonicTime deadline);
   void start_members(node::Role role, const std::string& set_name);
   void start_process(node::Role role, const std::string& name, const std::string& set_name);
 
@@ -65,6 +74,7 @@ class Cluster {
   std::deque<Process> processes_;
   std::vector<std::string> shard_names_;
   std::set<std::string> registered_names_;
+  bool is_initialized_ = false;
   simulated_runtime::SimulatedRuntime client_runtime_;
   rpc::Client rpc_client_;
   std::map<std::string, replication::ReplicaSetClient> set_clients_;

@@ -121,6 +121,8 @@ ClusterOptions draw_cluster_options(ParameterSource& source) {
   draw_shard_options(source, options.settings);
   draw_config_options(source, options.settings);
   draw_router_options(source, options.settings);
+  if (source.draw_switch("upgraded_cluster", 0.25))
+    options.initial_cluster_version = ClusterVersion::release_0_2;
   return options;
 }
 

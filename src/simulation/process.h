@@ -22,6 +22,8 @@ class Process {
 
   // Does nothing if the node is running. A failure to start is reported as a fatal error.
   void start();
+  // Takes effect at the next start.
+  void set_cluster_uuid(std::string uuid) { settings_.cluster_uuid = std::move(uuid); }
   // As SIGKILL. Does nothing if the node is down.
   void kill();
   void lose_power();

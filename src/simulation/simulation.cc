@@ -44,6 +44,7 @@ class FaultSimulation {
     source.draw_value("fault_phase_duration", fault_phase_duration_,
                       {4s, 4s, 8s, 8s, 8s, 12s, 12s, 30s});
     source.draw_value("first_start_fault_duration", first_start_fault_duration_, {0s, 0s, 0s, 1s});
+    source.draw_value("finalization_delay", finalization_delay_, {500ms, 2s, 5s});
   }
 
   // Returns the report's violations, history and recovery time.
@@ -86,7 +87,15 @@ class FaultSimulation {
     return collections;
   }
 
+  // For a new cluster, the command is a repetition.
+  Task<> finalize_upgrade() {
+    co_await sleep_for(cluster_.get_client_runtime(), finalization_delay_);
+    std::ignore = co_await cluster_.finalize_upgrade(no_deadline);
+  }
+
   void run_fault_phase() {
+    TaskGroup finalization(cluster_.get_client_runtime());
+    finalization.spawn(finalize_upgrade());
     cluster_.get_client_runtime().run_task(restore_workload_.start());
     cluster_.get_client_runtime().run_task(stream_workload_.start());
     index_workload_.start();
@@ -123,6 +132,7 @@ class FaultSimulation {
   CatalogWorkload catalog_workload_;
   Duration fault_phase_duration_{};
   Duration first_start_fault_duration_{};
+  Duration finalization_delay_{};
 };
 
 template <typename Simulation>

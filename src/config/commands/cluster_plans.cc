@@ -76,6 +76,7 @@ CatalogChange make_initialization(const Catalog& catalog, const Options& options
   CatalogChange change;
   ClusterRecord& cluster = edit_cluster(catalog, change);
   cluster.set_format_version(catalog_format_version);
+  cluster.set_lacks_cluster(true);
   cluster.set_is_balancer_enabled(options.balancer.is_initially_enabled);
   return change;
 }
@@ -111,11 +112,18 @@ Plan plan_shard_replacement(const Catalog& catalog, const replication::ReplicaSe
   return change;
 }
 
+Status require_cluster(const Catalog& catalog) {
+  if (!catalog.cluster.lacks_cluster()) return {};
+  return make_error(ErrorCode::shard_not_found,
+                    "the config service holds no cluster. If it had one, its members have lost "
+                    "their data; see 'A lost replica set' in operations.md. To form a new "
+                    "cluster, run 'waybill cluster init'");
+}
+
 Status require_shards(const Catalog& catalog) {
   if (!catalog.shards.empty()) return {};
-  return make_error(ErrorCode::shard_not_found,
-                    "the cluster has no shard; run addShard. If it had shards, the config members "
-                    "have lost their data; see 'A lost replica set' in operations.md");
+  RETURN_IF_ERROR(require_cluster(catalog));
+  return make_error(ErrorCode::shard_not_found, "the cluster has no shard; run addShard");
 }
 
 Plan plan_shard_removal(const Catalog& catalog, std::string_view name,

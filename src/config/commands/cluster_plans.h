@@ -22,6 +22,8 @@ Plan plan_shard_replacement(const Catalog& catalog, const replication::ReplicaSe
 // Fails while no shard has ever been registered. Such a catalog may be the successor of a lost one,
 // so it cannot prove that a collection does not exist.
 Status require_shards(const Catalog& catalog);
+// Fails with shard_not_found until `cluster init` or recover-config has finished.
+Status require_cluster(const Catalog& catalog);
 
 // Returns the change of one removeShard command, and sets its `reply`. The first starts draining.
 // A later one removes the shard if it owns no range and has finished its migrations.

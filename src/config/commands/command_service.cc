@@ -121,11 +121,7 @@ Task<Result<Reply>> CommandService::admit_request(std::size_t& waiting_count,
                          waiting_count);
   }
   const ScopedCount waiting(waiting_count);
-  Status status = co_await context_.verifier.wait_until_verified(get_request_deadline());
-  // As for the reads of a catalog without shards.
-  if (!status.ok() && !is_internal_code(status.error().code) && catalog_.shards.empty())
-    status.error().code = ErrorCode::shard_not_found;
-  CO_RETURN_IF_ERROR(status);
+  CO_RETURN_IF_ERROR(co_await context_.verifier.wait_until_verified(get_request_deadline()));
   co_return co_await handler;
 }
 
@@ -309,13 +305,6 @@ Task<Result<messages::MigrationDecision>> CommandService::decide_migration(
 
 Task<Result<messages::ShardRecord>> CommandService::add_shard(
     const messages::AddShardRequest& request) {
-  // The first shard makes the catalog answer that other collections do not exist.
-  if (catalog_.shards.empty() && !request.is_new_cluster()) {
-    // Each timeout tells the router that the command is in progress.
-    CO_RETURN_IF_ERROR(co_await context_.verifier.wait_for_claim_reports(
-        context_.runtime.get_deadline_after(context_.options.retry_delay)));
-    CO_RETURN_IF_ERROR(context_.verifier.check_catalog());
-  }
   Result<messages::ShardRecord> shard = co_await register_shard(context_, commands_, request);
   if (shard.ok()) co_await context_.verifier.publish_shard_list();
   co_return shard;

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "config/reconciliation/catalog_verifier.h"
+#include "config/reconciliation/claim_reports.h"
 #include "config/reconciliation/recovery_plan.h"
 #include "config/topology/shard_registration.h"
 #include "messages/shard_methods.h"
@@ -84,7 +85,12 @@ Task<Result<ShardCatalogs>> discover_shards(const Context& context,
   }
   std::erase_if(shards,
                 [&](const auto& shard) { return removed_names.contains(shard.shard().name()); });
-  if (shards.empty()) co_return make_error(ErrorCode::invalid_options, "no shard is named");
+  // A recovery must not stand in for `cluster init`.
+  if (std::ranges::all_of(shards, [](const ShardCatalog& shard) {
+        return shard.config_set_id() == 0 && shard.collections().empty();
+      })) {
+    co_return make_error(ErrorCode::invalid_options, "no shard of the lost cluster is named");
+  }
   co_return std::make_shared<const std::vector<ShardCatalog>>(std::move(shards));
 }
 
@@ -117,8 +123,9 @@ Task<Status> check_other_shards(const Context& context, std::span<const ShardCat
           member.name());
     }
   }
-  CO_RETURN_IF_ERROR(co_await context.verifier.wait_for_claim_reports());
-  for (const messages::ReportClaimRequest& claim : context.verifier.list_foreign_claims()) {
+  const std::vector<messages::ReportClaimRequest> claims =
+      co_await context.claim_reports.list_foreign_claims();
+  for (const messages::ReportClaimRequest& claim : claims) {
     const auto has_name = [&](const messages::ShardRecord& shard) {
       return shard.name() == claim.shard_name();
     };
@@ -128,6 +135,16 @@ Task<Status> check_other_shards(const Context& context, std::span<const ShardCat
     co_return make_error(ErrorCode::illegal_operation,
                          "{} owns ranges of {}, which is not among these shards. Name every shard",
                          claim.member_name(), claim.shard_name());
+  }
+  co_return Status();
+}
+
+// Gives the config service the cluster version and the UUID of `shards`. An interrupted
+// finalize-upgrade has raised only some of them.
+Task<Status> adopt_cluster(const Context& context, std::span<const ShardCatalog> shards) {
+  for (const ShardCatalog& shard : shards) {
+    CO_RETURN_IF_ERROR(co_await context.log.get_replica().join_cluster(
+        ClusterVersion{shard.cluster_version()}, shard.cluster_uuid(), no_deadline));
   }
   co_return Status();
 }
@@ -241,6 +258,7 @@ Task<Result<std::vector<std::string>>> rebuild_catalog(
   // A failure here leaves the shards to their former config service, whose disks may yet return.
   CO_RETURN_IF_ERROR(co_await check_other_shards(context, *shards, discarded));
   CO_RETURN_IF_ERROR(co_await plan_on_primary(context, shards, discarded));
+  CO_RETURN_IF_ERROR(co_await adopt_cluster(context, *shards));
   std::set<std::uint64_t> former_ids;
   for (const ShardCatalog& shard : *shards) {
     const messages::ShardList& list = shard.shard_list();
@@ -273,6 +291,7 @@ Task<Result<std::vector<std::string>>> rebuild_catalog(
     cluster.MergeFrom(change.cluster());
     cluster.set_is_balancer_enabled(change.cluster().is_balancer_enabled());
     cluster.clear_staging_id();
+    cluster.clear_lacks_cluster();
     cluster.set_recovery_checksum(checksum);
     cluster.mutable_former_config_set_ids()->Assign(former_ids.begin(), former_ids.end());
     add_uncollected_marks(*shards, cluster);

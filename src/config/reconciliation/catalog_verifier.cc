@@ -2,20 +2,15 @@
 
 #include <algorithm>
 
+#include "config/commands/cluster_plans.h"
 #include "config/commands/rename_plans.h"
 #include "config/topology/shard_registration.h"
-#include "messages/config_methods.h"
 #include "messages/shard_methods.h"
 
 namespace waybill::config {
 namespace {
 
-namespace methods = messages::config_methods;
-
 constexpr Duration publication_timeout = 300ms;
-constexpr Duration report_lifetime = 10s;
-// After a power cut, a shard's report times out, and a second later it replaces the connection.
-constexpr Duration first_report_timeout = 2s;
 
 // How many shards log a version before it has an effect on one of them. With two, any one shard may
 // be down during a verification. Fewer than three shards would all be needed for that.
@@ -57,14 +52,8 @@ messages::ShardList make_shard_list(const Catalog& catalog) {
 
 }  // namespace
 
-CatalogVerifier::CatalogVerifier(const Context& context, rpc::Server& server)
-    : context_(context),
-      start_time_(context.runtime.get_monotonic_time()),
-      changed_(context.runtime),
-      tasks_(context.runtime) {
-  server.register_handler(methods::report_claim,
-                          [this](auto&& request) { return record_claim(request); });
-}
+CatalogVerifier::CatalogVerifier(const Context& context)
+    : context_(context), changed_(context.runtime), tasks_(context.runtime) {}
 
 void CatalogVerifier::start_tasks() {
   const replication::Term verified_term{context_.catalog.cluster.verified_term()};
@@ -86,14 +75,7 @@ Status CatalogVerifier::check_catalog() const {
     return make_error(ErrorCode::illegal_operation, "the config service's catalog is outdated: {}",
                       cause);
   }
-  for (const messages::ReportClaimRequest& claim : list_foreign_claims()) {
-    if (is_superseded(claim)) continue;
-    return make_error(ErrorCode::illegal_operation,
-                      "{} owns ranges of the config service with id={:016x}, not of this one with "
-                      "id={:016x}; see 'A lost replica set' in operations.md",
-                      claim.member_name(), claim.config_set_id(), get_config_set_id());
-  }
-  return {};
+  return require_cluster(context_.catalog);
 }
 
 Task<Status> CatalogVerifier::wait_until_verified(MonotonicTime deadline, bool is_for_users) {
@@ -201,46 +183,6 @@ Task<> CatalogVerifier::publish_shard_list() {
   std::ignore =
       co_await run_with_deadline(context_.runtime, when_all(context_.runtime, std::move(waits)),
                                  context_.runtime.get_deadline_after(publication_timeout));
-}
-
-Task<Status> CatalogVerifier::wait_for_claim_reports(MonotonicTime deadline) {
-  const MonotonicTime end_time = start_time_ + first_report_timeout;
-  co_await sleep_until(context_.runtime, std::min(deadline, end_time));
-  if (end_time <= deadline) co_return Status();
-  co_return make_error(ErrorCode::timeout, "the config service waits for reports of former shards");
-}
-
-std::vector<messages::ReportClaimRequest> CatalogVerifier::list_foreign_claims() const {
-  std::vector<messages::ReportClaimRequest> claims;
-  const std::uint64_t config_set_id = get_config_set_id();
-  for (const auto& [key, report] : reports_) {
-    if (config_set_id != 0 && report.request.config_set_id() != config_set_id &&
-        context_.runtime.get_monotonic_time() < report.expiry_time) {
-      claims.push_back(report.request);
-    }
-  }
-  return claims;
-}
-
-Task<Result<messages::ConfigAcknowledgement>> CatalogVerifier::record_claim(
-    const messages::ReportClaimRequest& request) {
-  const MonotonicTime now = context_.runtime.get_monotonic_time();
-  std::erase_if(reports_, [now](const auto& entry) { return entry.second.expiry_time <= now; });
-  if (request.config_set_id() != get_config_set_id()) {
-    reports_[request.member_name()] = {request, now + report_lifetime};
-  } else {
-    reports_.erase(request.member_name());
-  }
-  co_await sleep_for(context_.runtime, methods::claim_report_interval);
-  co_return messages::ConfigAcknowledgement();
-}
-
-// True if a recovery has taken over a shard of that name, or was told that it is lost.
-bool CatalogVerifier::is_superseded(const messages::ReportClaimRequest& claim) const {
-  const ClusterRecord& cluster = context_.catalog.cluster;
-  return cluster.recovery_version() != 0 &&
-         (context_.catalog.resolve_shard(claim.shard_name()).ok() ||
-          std::ranges::count(cluster.discarded_shard_names(), claim.shard_name()) > 0);
 }
 
 Task<> CatalogVerifier::run_dispatch() {

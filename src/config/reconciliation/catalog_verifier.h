@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "config/context.h"
-#include "rpc/server.h"
 
 namespace waybill::config {
 
@@ -15,17 +14,17 @@ namespace waybill::config {
 // Every shard logs the catalog's latest version, and refuses a history that lacks it. In each term,
 // a shard gets no other request until it has accepted the history. A version has no effect on a
 // shard until a quorum has logged it. After an election that may have lost entries, clients wait
-// until the shards that have accepted the history intersect every such quorum. An emptied catalog
-// names no shard, so the shards also report by themselves to which config service they belong.
+// until the shards that have accepted the history intersect every such quorum.
 class CatalogVerifier {
  public:
-  CatalogVerifier(const Context& context, rpc::Server& server);
+  explicit CatalogVerifier(const Context& context);
 
   // Bracket a term as primary.
   void start_tasks();
   void stop_tasks();
 
-  // On any member. Fails with illegal_operation if a shard has shown that the catalog is wrong.
+  // On any member. Fails like require_cluster, or with illegal_operation if a shard has shown that
+  // the catalog is wrong.
   Status check_catalog() const;
   // On the primary: check_catalog, once enough shards have answered. Fails with timeout. No quorum
   // logs a change of users before its reply, so `is_for_users` needs no quorum either.
@@ -46,12 +45,6 @@ class CatalogVerifier {
   // Waits briefly for every shard to log the current list of shards, which a recovery relies on.
   Task<> publish_shard_list();
 
-  // Suspends until the running shards have had time to report to this process.
-  // Fails with timeout.
-  Task<Status> wait_for_claim_reports(MonotonicTime deadline = no_deadline);
-  // Returns the running shards that own ranges of another config service.
-  std::vector<messages::ReportClaimRequest> list_foreign_claims() const;
-
  private:
   struct ShardState {
     // The last catalog version that the shard has logged in this term.
@@ -64,15 +57,6 @@ class CatalogVerifier {
     // The shard cannot say which version it has logged.
     bool is_excluded = false;
   };
-
-  struct ClaimReport {
-    messages::ReportClaimRequest request;
-    MonotonicTime expiry_time;
-  };
-
-  Task<Result<messages::ConfigAcknowledgement>> record_claim(
-      const messages::ReportClaimRequest& request);
-  bool is_superseded(const messages::ReportClaimRequest& claim) const;
 
   Task<> run_dispatch();
   Task<> run_verification();
@@ -88,9 +72,6 @@ class CatalogVerifier {
   std::uint64_t get_config_set_id() const;
 
   const Context& context_;
-  MonotonicTime start_time_;
-  // By member name.
-  std::map<std::string, ClaimReport> reports_;
 
   // The rest describes the current term as primary.
   std::map<ShardId, ShardState> shards_;

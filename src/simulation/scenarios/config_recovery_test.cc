@@ -205,11 +205,9 @@ TEST_F(ChunkedRecoveryScenario, PartOfTheCatalogIsNeverUsed) {
   routing_request.set_name("depot.newer");
   EXPECT_FALSE(
       send_request(config_methods::get_routing, routing_request, "config").value().exists());
-  // A first addShard waits for the reports of former shards.
-  world_.run_for(3s);
   const auto added = run_task(run_catalog_command(config_methods::add_shard, request.shards(0)));
   ASSERT_FALSE(added.ok());
-  EXPECT_THAT(added.error().message, testing::HasSubstr("only a part of the catalog"));
+  EXPECT_THAT(added.error().message, testing::HasSubstr("holds no cluster"));
   recover_and_check("shard2");
   EXPECT_EQ(count_collections(), collection_count);
 }

@@ -41,7 +41,8 @@ class Scenario : public testing::Test {
   static constexpr Key resident_key = 1;
   static constexpr RetryPolicy single_attempt = {.max_attempt_count = 1, .max_time = 2s};
 
-  explicit Scenario(const std::function<void(node::Settings&)>& adjust_settings = {});
+  explicit Scenario(const std::function<void(node::Settings&)>& adjust_settings = {},
+                    ClusterVersion initial_cluster_version = newest_cluster_version);
   void SetUp() override;
   void TearDown() override;
 

@@ -9,8 +9,12 @@
 namespace waybill::simulation {
 namespace {
 
-ClusterOptions make_options(const std::function<void(node::Settings&)>& adjust_settings) {
-  ClusterOptions options = {.shard_count = 3, .router_count = 3, .settings = make_base_settings()};
+ClusterOptions make_options(const std::function<void(node::Settings&)>& adjust_settings,
+                            ClusterVersion initial_cluster_version) {
+  ClusterOptions options = {.shard_count = 3,
+                            .router_count = 3,
+                            .settings = make_base_settings(),
+                            .initial_cluster_version = initial_cluster_version};
   options.settings.config.balancer.is_initially_enabled = false;
   if (adjust_settings) adjust_settings(options.settings);
   return options;
@@ -20,8 +24,9 @@ std::string format_bound(Key key) { return fmt::format("{{'_id': {}}}", key); }
 
 }  // namespace
 
-Scenario::Scenario(const std::function<void(node::Settings&)>& adjust_settings)
-    : cluster_(world_, make_options(adjust_settings)) {}
+Scenario::Scenario(const std::function<void(node::Settings&)>& adjust_settings,
+                   ClusterVersion initial_cluster_version)
+    : cluster_(world_, make_options(adjust_settings, initial_cluster_version)) {}
 
 void Scenario::SetUp() {
   ASSERT_TRUE(

@@ -33,7 +33,7 @@ def case():
                 member_settings = tomllib.load(file)
             settings_path = os.path.join(cluster.root, "cluster.toml")
             with open(settings_path, "w") as file:
-                for name in ("cluster_id", "config_members", "cache_bytes"):
+                for name in ("cluster_id", "cluster_uuid", "config_members", "cache_bytes"):
                     file.write(f"{name} = {json.dumps(member_settings[name])}\n")
             first, second = cluster.connect(0), cluster.connect(1)
             first.admin.command("enableSharding", "app", primaryShard="shard1")

@@ -177,6 +177,11 @@ class Topology:
                     node.image,
                 )
                 self.mount_disk(node)
+        for node in self.get_members("config"):
+            self.start_node(node)
+        with open(self.settings_file, "a") as output:
+            command = [WAYBILL, "cluster", "init", "--settings", self.settings_file]
+            subprocess.run(command, stdout=output, check=True)
         for node in self.nodes:
             self.start_node(node)
         for shard in self.shards:

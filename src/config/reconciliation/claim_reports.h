@@ -1,0 +1,37 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "config/context.h"
+#include "rpc/server.h"
+
+namespace waybill::config {
+
+// Collects each messages.ReportClaimRequest that names another config service, for recover-config.
+class ClaimReports {
+ public:
+  ClaimReports(const Context& context, rpc::Server& server);
+
+  // Returns the running shard members that own ranges of another config service, once they have had
+  // time to report to this process.
+  Task<std::vector<messages::ReportClaimRequest>> list_foreign_claims() const;
+
+ private:
+  struct Report {
+    messages::ReportClaimRequest request;
+    MonotonicTime expiry_time;
+  };
+
+  Task<Result<messages::ConfigAcknowledgement>> record_claim(
+      const messages::ReportClaimRequest& request);
+  bool is_foreign(const messages::ReportClaimRequest& request) const;
+
+  const Context& context_;
+  MonotonicTime start_time_;
+  // By member name.
+  std::map<std::string, Report> reports_;
+};
+
+}  // namespace waybill::config
