@@ -60,6 +60,12 @@ groups:
         annotations:
           summary: '{{ $labels.instance }} found damaged data; check its disk, also if it has repaired itself.'
 
+      - alert: WaybillWritesDiscarded
+        expr: waybill_discarded_entry_files > 0
+        labels: { severity: critical }
+        annotations:
+          summary: '{{ $labels.instance }} held writes that a recovery gave up; `waybill cluster status` names their files.'
+
       - alert: WaybillCertificateExpiring
         expr: min by (job) (waybill_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
         labels: { severity: critical }

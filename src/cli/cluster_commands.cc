@@ -16,6 +16,28 @@ Status confirm_action(const ClusterArguments& arguments, std::string_view warnin
   return make_error(ErrorCode::cancelled, "cancelled; --yes skips the question");
 }
 
+Status run_on_replica_set(
+    const ClusterArguments& arguments,
+    const std::function<Status(cluster::Administrator&, const replication::ReplicaSet&)>& action,
+    bool may_use_settings) {
+  if (arguments.target.directory.empty()) {
+    return run_on_cluster(arguments.target, [&](cluster::Administrator& administrator) -> Status {
+      ASSIGN_OR_RETURN(const auto replica_set,
+                       administrator.find_replica_set(arguments.name, may_use_settings));
+      return action(administrator, replica_set);
+    });
+  }
+  ASSIGN_OR_RETURN(auto cluster, cluster::LocalCluster::open(arguments.target.directory));
+  const auto node = cluster.get_layout().find_node(arguments.name);
+  const std::string set_name = node.ok() ? node->set_name : arguments.name;
+  const replication::ReplicaSet replica_set = cluster.get_layout().get_replica_set(set_name);
+  if (set_name.empty() || replica_set.members().empty()) {
+    return make_error(ErrorCode::node_not_found, "the cluster has no replica set or member '{}'",
+                      arguments.name);
+  }
+  return action(cluster.get_administrator(), replica_set);
+}
+
 CLI::App& ClusterCommands::add_command(const std::string& name, const std::string& description,
                                        Action action) {
   CLI::App& command = *parent_.add_subcommand(name, description);
@@ -46,6 +68,7 @@ void register_cluster_commands(CLI::App& app, int& exit_code) {
   register_lifecycle_commands(commands);
   register_status_command(commands);
   register_repair_commands(commands);
+  register_accept_loss_command(commands);
 }
 
 }  // namespace waybill::cli

@@ -25,10 +25,18 @@ struct ClusterArguments {
   bool is_confirmed = false;
   bool skips_registration = false;
   bool allows_shared_domain = false;
+  bool are_former_members_stopped = false;
 };
 
 // Prints `warning`. Fails with `cancelled` unless the command has --yes or the operator agrees.
 Status confirm_action(const ClusterArguments& arguments, std::string_view warning);
+
+// Runs `action` on the replica set that is named arguments.name or has a member of that name.
+// `may_use_settings` is for an action that needs no config service.
+Status run_on_replica_set(
+    const ClusterArguments& arguments,
+    const std::function<Status(cluster::Administrator&, const replication::ReplicaSet&)>& action,
+    bool may_use_settings = false);
 
 // Adds subcommands to `parent`, whose callbacks keep the arguments alive.
 class ClusterCommands {
@@ -56,5 +64,6 @@ void register_local_commands(ClusterCommands& commands);
 void register_lifecycle_commands(ClusterCommands& commands);
 void register_status_command(ClusterCommands& commands);
 void register_repair_commands(ClusterCommands& commands);
+void register_accept_loss_command(ClusterCommands& commands);
 
 }  // namespace waybill::cli

@@ -14,30 +14,6 @@ namespace {
 using cluster::Administrator;
 using cluster::LocalCluster;
 
-// Runs `action` on the replica set that is named arguments.name or has a member of that name.
-// `may_use_settings` is for an action that needs no config service.
-Status run_on_replica_set(
-    const ClusterArguments& arguments,
-    const std::function<Status(Administrator&, const replication::ReplicaSet&)>& action,
-    bool may_use_settings = false) {
-  if (arguments.target.directory.empty()) {
-    return run_on_cluster(arguments.target, [&](Administrator& administrator) -> Status {
-      ASSIGN_OR_RETURN(const auto replica_set,
-                       administrator.find_replica_set(arguments.name, may_use_settings));
-      return action(administrator, replica_set);
-    });
-  }
-  ASSIGN_OR_RETURN(LocalCluster cluster, LocalCluster::open(arguments.target.directory));
-  const auto node = cluster.get_layout().find_node(arguments.name);
-  const std::string set_name = node.ok() ? node->set_name : arguments.name;
-  const replication::ReplicaSet replica_set = cluster.get_layout().get_replica_set(set_name);
-  if (set_name.empty() || replica_set.members().empty()) {
-    return make_error(ErrorCode::node_not_found, "the cluster has no replica set or member '{}'",
-                      arguments.name);
-  }
-  return action(cluster.get_administrator(), replica_set);
-}
-
 Status trust_disk(const ClusterArguments& arguments) {
   return run_on_replica_set(
       arguments,
@@ -67,7 +43,7 @@ Status reset_shard(const ClusterArguments& arguments) {
                         "they take over its ranges without documents, and the balancer "
                         "stops. The former disks of {0} can never be used again.",
                         shard.name())));
-        RETURN_IF_ERROR(administrator.register_shard(shard, true));
+        RETURN_IF_ERROR(administrator.reset_shard(shard, arguments.are_former_members_stopped));
         fmt::print("{0} is serving. Next, run 'waybill restore --shard {0}', then balancerStart.\n",
                    shard.name());
         return {};
@@ -205,6 +181,8 @@ void register_repair_commands(ClusterCommands& commands) {
       .add_option("--with", commands.get_arguments().replacement,
                   "The new members, if their addresses differ")
       ->type_name("NAME=HOST:PORT,...");
+  reset.add_flag("--former-members-stopped", commands.get_arguments().are_former_members_stopped,
+                 "State that the former members that do not answer will never run again");
   commands.add_yes_flag(reset);
 
   CLI::App& transfer = commands.add_command(

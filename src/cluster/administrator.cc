@@ -71,13 +71,13 @@ bool is_primary(const node::MemberReport& report) {
   return report.status.ok() && report.status->state() == "primary";
 }
 
-// A member that is not recovering votes anyway. Its trust only accepts a loss that markers prove.
+// A member that is not recovering votes anyway. Its trust only accepts a loss that awaits consent.
 Status check_trust_needed(const std::vector<node::MemberReport>& reports, const std::string& name) {
   std::vector<std::string> recovering_names;
   for (const node::MemberReport& report : reports) {
     if (!report.status.ok()) continue;
     const replication::MemberStatus& status = *report.status;
-    if (is_primary(report) || status.lost_index() > 0) return {};
+    if (is_primary(report) || report.awaits_consent()) return {};
     if (report.peer.name == name && (status.is_recovering() || status.is_trusted_by_operator())) {
       return {};
     }
@@ -151,7 +151,9 @@ Result<replication::ReplicaSet> Administrator::find_replica_set(const std::strin
   if (shards.ok()) {
     std::ranges::transform(shards->shards(), std::back_inserter(replica_sets),
                            messages::make_replica_set);
-  } else if (may_use_settings && !settings_.set_name.empty()) {
+  }
+  if (may_use_settings && !settings_.set_name.empty() &&
+      std::ranges::count(replica_sets, settings_.set_name, &replication::ReplicaSet::name) == 0) {
     replica_sets.emplace_back(settings_.members).set_name(settings_.set_name);
   }
   const auto find_named_set = [&]() -> std::optional<replication::ReplicaSet> {
@@ -239,15 +241,22 @@ Result<messages::ListShardsReply> Administrator::list_current_shards() {
       runtime_.get_deadline_after(operation_timeout)));
 }
 
-Status Administrator::register_shard(const replication::ReplicaSet& shard, bool accepts_data_loss) {
+Status Administrator::register_shard(const replication::ReplicaSet& shard) {
+  ASSIGN_OR_RETURN(const messages::ListShardsReply list, list_current_shards());
+  return send_registration(shard, list, {});
+}
+
+Status Administrator::reset_shard(const replication::ReplicaSet& successor,
+                                  bool are_former_members_stopped) {
   ASSIGN_OR_RETURN(const messages::ListShardsReply list, list_current_shards());
   messages::AddShardRequest request;
-  request.set_accepts_data_loss(accepts_data_loss);
+  request.set_accepts_data_loss(true);
+  request.set_are_former_members_stopped(are_former_members_stopped);
   const MonotonicTime deadline = runtime_.get_deadline_after(member_start_timeout);
   while (true) {
-    Status status = send_registration(shard, list, request);
+    Status status = send_registration(successor, list, request);
     // With operation_failed, the config service has reached no member and changed nothing.
-    if (status.ok() || !accepts_data_loss || status.error().code != ErrorCode::operation_failed ||
+    if (status.ok() || status.error().code != ErrorCode::operation_failed ||
         runtime_.get_monotonic_time() >= deadline) {
       return status;
     }
@@ -300,6 +309,23 @@ Status Administrator::trust_disk(const replication::ReplicaSet& replica_set,
       runtime_.run_task(client_.call(replication::trust_disk_method, member, replication::Empty(),
                                      runtime_.get_deadline_after(operation_timeout))));
   return wait_for_election(replica_set);
+}
+
+Result<std::optional<replication::MemberStatus>> Administrator::find_pending_loss(
+    const replication::ReplicaSet& replica_set) {
+  const MonotonicTime deadline = runtime_.get_deadline_after(operation_timeout);
+  while (true) {
+    const std::vector<node::MemberReport> reports = query_members({replica_set});
+    if (std::ranges::any_of(reports, is_primary)) return std::optional<replication::MemberStatus>();
+    const auto candidate = std::ranges::find_if(reports, &node::MemberReport::awaits_consent);
+    if (candidate != reports.end()) return std::optional(*candidate->status);
+    if (runtime_.get_monotonic_time() >= deadline) {
+      return make_error(ErrorCode::timeout,
+                        "the loss of {} is known only once all its members run: {}",
+                        replica_set.name(), fmt::join(list_problems(reports), "\n  "));
+    }
+    runtime_.run_task(pause_polling(runtime_));
+  }
 }
 
 Status Administrator::wait_for_election(const replication::ReplicaSet& replica_set) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "messages/cluster.pb.h"
@@ -35,7 +36,7 @@ class Administrator {
   std::vector<node::Problem> find_problems(const std::vector<node::MemberReport>& reports);
   // Returns the config set or the registered shard that has this name or a member with this name.
   // With `may_use_settings`, the shard of the settings counts if the config service does not
-  // answer.
+  // list it.
   Result<replication::ReplicaSet> find_replica_set(const std::string& name,
                                                    bool may_use_settings = false);
 
@@ -44,8 +45,13 @@ class Administrator {
   Result<messages::ClusterDescription> finalize_upgrade(
       const std::vector<std::string>& lost_shard_names);
 
-  // See AddShardRequest for `accepts_data_loss`.
-  Status register_shard(const replication::ReplicaSet& shard, bool accepts_data_loss = false);
+  Status register_shard(const replication::ReplicaSet& shard);
+  // Replaces the registered set of that name. See AddShardRequest.accepts_data_loss.
+  Status reset_shard(const replication::ReplicaSet& successor, bool are_former_members_stopped);
+  // Waits until the set has a primary, and then returns nullopt, or until only an operator's
+  // consent to a loss prevents its election. Returns the status of the member that would win then.
+  Result<std::optional<replication::MemberStatus>> find_pending_loss(
+      const replication::ReplicaSet& replica_set);
   // `member_name` is a member of `replica_set`. Refuses a member on which it would have no effect,
   // and waits for the election if enough members can then vote.
   Status trust_disk(const replication::ReplicaSet& replica_set, const std::string& member_name);

@@ -98,11 +98,17 @@ void remove_ready_nodes(RealRuntime& runtime, std::vector<NodeLayout>& nodes) {
 }
 
 // Removes the sets that have a primary. Returns what the first of the others is waiting for.
-std::string remove_sets_with_primary(Administrator& administrator,
-                                     std::vector<replication::ReplicaSet>& replica_sets) {
+// Fails if a set waits for an operator.
+Result<std::string> remove_sets_with_primary(Administrator& administrator,
+                                             std::vector<replication::ReplicaSet>& replica_sets) {
   std::set<std::string> elected;
   std::map<std::string, std::string> explanations;
   for (const node::MemberReport& report : administrator.query_members(replica_sets)) {
+    if (report.awaits_consent()) {
+      return make_error(ErrorCode::illegal_operation,
+                        "the nodes are running, but {} is waiting for {}", report.peer.name,
+                        report.status->waiting_for());
+    }
     if (report.status.ok() && report.status->state() == "primary") elected.insert(report.set_name);
     explanations[report.set_name] +=
         fmt::format("\n  {}: {}", report.peer.name,
@@ -111,7 +117,7 @@ std::string remove_sets_with_primary(Administrator& administrator,
                         : report.status.error().message);
   }
   std::erase_if(replica_sets, [&](const auto& set) { return elected.contains(set.name()); });
-  if (replica_sets.empty()) return {};
+  if (replica_sets.empty()) return std::string();
   const std::string& name = replica_sets.front().name();
   return fmt::format("{} has no primary:{}", name, explanations[name]);
 }
@@ -166,21 +172,23 @@ Status wait_until_serving(Administrator& administrator, const Layout& layout,
     return std::ranges::count(members, replica_set.name(), &NodeLayout::set_name) == 0;
   });
 
-  std::string wait_reason;
+  Result<std::string> wait_reason = std::string();
   std::vector<NodeLayout> exited;
   const auto is_serving_or_failed = [&] {
     exited = select_stopped_nodes(layout, nodes);
     wait_reason = remove_sets_with_primary(administrator, replica_sets);
-    if (wait_reason.empty()) remove_ready_nodes(administrator.get_runtime(), routers);
-    if (wait_reason.empty() && !routers.empty())
+    if (!wait_reason.ok()) return true;
+    if (wait_reason->empty()) remove_ready_nodes(administrator.get_runtime(), routers);
+    if (wait_reason->empty() && !routers.empty())
       wait_reason = routers.front().name + " is not ready";
-    return wait_reason.empty() || !exited.empty();
+    return wait_reason->empty() || !exited.empty();
   };
   wait_until(is_serving_or_failed, start_timeout);
   if (!exited.empty()) return describe_exit(layout, exited.front());
-  if (!wait_reason.empty()) {
+  RETURN_IF_ERROR(wait_reason);
+  if (!wait_reason->empty()) {
     return make_error(ErrorCode::timeout, "the nodes are running, but after {} s {}",
-                      to_seconds(start_timeout), wait_reason);
+                      to_seconds(start_timeout), *wait_reason);
   }
   const auto are_members_ready = [&] {
     remove_ready_nodes(administrator.get_runtime(), members);

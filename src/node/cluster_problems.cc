@@ -65,6 +65,12 @@ void check_set(Reports members, std::optional<std::uint64_t> expected_id,
     } else if (!has_state(member, "primary") && !has_state(member, "follower")) {
       problems.push_back({false, describe_state(member)});
     }
+    if (member.status.ok() && !member.status->discarded_entry_paths().empty()) {
+      problems.push_back(
+          {true,
+           fmt::format("{} has discarded writes that a recovery gave up; move away or delete {}",
+                       member.peer.name, fmt::join(member.status->discarded_entry_paths(), ", "))});
+    }
     if (member.node.clock_error_seconds() != 0) {
       problems.push_back({false, fmt::format("the wall clock of {} is off by {} s",
                                              member.peer.name, member.node.clock_error_seconds())});

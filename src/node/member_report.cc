@@ -55,6 +55,10 @@ std::string MemberReport::get_failure_domain() const {
   return messages::get_failure_domain(node, peer.address);
 }
 
+bool MemberReport::awaits_consent() const {
+  return status.ok() && (status->lost_index() > 0 || !status->lost_member_names().empty());
+}
+
 Task<std::vector<MemberReport>> query_members(Runtime& runtime, rpc::Client& client,
                                               std::vector<replication::ReplicaSet> replica_sets,
                                               MonotonicTime deadline) {

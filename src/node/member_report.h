@@ -21,6 +21,8 @@ struct MemberReport {
   std::string release;
 
   std::string get_failure_domain() const;
+  // Only an operator's consent to a loss prevents the member's election.
+  bool awaits_consent() const;
 };
 
 // Asks all members of `replica_sets` at once. The reports are in the order of the members.

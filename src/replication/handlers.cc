@@ -26,6 +26,11 @@ Task<Result<Empty>> serve_trust_disk(Replica& replica, const Empty& /*request*/)
   co_return Empty();
 }
 
+Task<Result<Empty>> serve_retirement(Consensus& consensus, const RetireRequest& request) {
+  CO_RETURN_IF_ERROR(co_await consensus.retire(request.set_id()));
+  co_return Empty();
+}
+
 Task<Result<Empty>> serve_step_down(Replica& replica, const Empty& /*request*/) {
   CO_RETURN_IF_ERROR(replica.check_primary());
   CO_RETURN_IF_ERROR(co_await replica.transfer_leadership(no_deadline));
@@ -210,6 +215,7 @@ void bind_handler(rpc::Server& server, rpc::Method<Request, Reply> method, Targe
 void register_handlers(rpc::Server& server, Replica& replica, LocalMember& member) {
   bind_handler(server, get_status_method, replica, serve_status);
   bind_handler(server, trust_disk_method, replica, serve_trust_disk);
+  bind_handler(server, retire_method, member.get_consensus(), serve_retirement);
   bind_handler(server, step_down_method, replica, serve_step_down);
   bind_handler(server, transfer_leadership_method, member, serve_transfer);
   bind_handler(server, set_successor_method, member, serve_set_successor);

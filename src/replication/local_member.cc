@@ -49,6 +49,7 @@ Task<Status> LocalMember::start() {
   }
   applier_.start();
   repair_.start();
+  discarded_entries_.start();
   tasks_.spawn(run_log_trimmer(context_, logs_, checkpoint_server_));
   tasks_.spawn(run_leaderships());
   tasks_.spawn(log_waits());
@@ -92,7 +93,7 @@ void LocalMember::handle_role_change() {
   receiver_.reset();
   const Follower* follower = consensus_.get_core().find_follower_role();
   if (follower != nullptr && !follower->primary_name.empty()) {
-    receiver_.emplace(context_, consensus_, logs_, rebuild_,
+    receiver_.emplace(context_, consensus_, logs_, rebuild_, discarded_entries_,
                       rpc::Peer{follower->primary_name, follower->primary_address});
   } else if (consensus_.is_primary()) {
     CHECK(rebuild_.cancel(), "{} won an election during an install", context_.name);

@@ -79,6 +79,7 @@ class LocalMember final : Consensus::Listener {
   CheckpointServer checkpoint_server_;
   Rebuild rebuild_;
   Repair repair_;
+  DiscardedEntries discarded_entries_{context_};
   std::optional<EntryReceiver> receiver_;
   std::shared_ptr<Leadership> leadership_;
   mutable LoopDelayFilter loop_delay_filter_{context_.runtime.get_scheduler()};

@@ -31,6 +31,7 @@ std::string LocalMember::describe_wait() const {
                        cause);
   }
   if (consensus_.is_primary()) return "a quorum to store the first entry of its term";
+  if (core.is_retired()) return "nothing, because reset-shard has retired it; stop it";
   if (core.has_been_removed()) return "nothing, because it has been removed from its set; stop it";
   if (context_.awaits_registry && core.is_recovering()) {
     return (read_registry_ ? "the config service to list the members of its set, or trust-disk"
@@ -38,11 +39,15 @@ std::string LocalMember::describe_wait() const {
            cause;
   }
   if (!is_voter(core.get_members(), context_.name)) return "a primary that lists it as a member";
-  if (core.get_lost_index() > 0) {
+  if (const Tally tally = core.get_tally();
+      tally.lost_index > 0 || !tally.lost_member_names.empty()) {
     return fmt::format(
-        "a disk with acknowledged entry {}: the longest log of the set ends at {}; restore a "
-        "member's data directory, or accept the loss with trust-disk",
-        core.get_lost_index(), logs_.get_active_log()->get_last_index());
+        "{}: the longest log of the set ends at {}; put a data directory back, or run 'waybill "
+        "cluster accept-loss {}'",
+        tally.lost_index > 0
+            ? fmt::format("a disk with acknowledged entry {}", tally.lost_index)
+            : fmt::format("the lost disk of {}", fmt::join(tally.lost_member_names, " or ")),
+        logs_.get_active_log()->get_last_index(), core.get_members().name());
   }
   const std::vector<std::string> silent_names = core.list_silent_voters();
   const std::string silence =
@@ -83,13 +88,19 @@ MemberStatus LocalMember::describe_status() {
   const Log& log = *logs_.get_active_log();
   status.set_term(to_underlying(core.get_term()));
   status.set_primary_name(consensus_.get_primary_name());
-  status.set_lost_index(core.get_lost_index());
+  const Tally tally = core.get_tally();
+  status.set_lost_index(tally.lost_index);
+  status.mutable_lost_member_names()->Assign(tally.lost_member_names.begin(),
+                                             tally.lost_member_names.end());
+  const std::vector<std::string>& discarded_paths = discarded_entries_.get_paths();
+  status.mutable_discarded_entry_paths()->Assign(discarded_paths.begin(), discarded_paths.end());
   status.set_is_trusted_by_operator(core.get_disk_state().is_trusted_by_operator);
   status.set_is_behind(!consensus_.is_primary() && lag_tracker_.is_behind());
   if (const Primary* primary = core.find_primary_role())
     status.set_successor_name(primary->successor_name);
   status.set_first_index(log.get_term_index().get_base_index() + 1);
   status.set_last_index(log.get_last_index());
+  status.set_last_time(to_underlying(log.get_last_position().time));
   status.set_durable_index(log.get_durable_index());
   status.set_commit_index(core.get_commit_index());
   status.set_applied_index(context_.applied_position.index);

@@ -105,8 +105,9 @@ class RemovedMemberTest : public MembershipTest {
   void expect_wait_for_successor() {
     set_.get_world().run_for(10s);
     ASSERT_EQ(set_.find_primary(), "");
+    ASSERT_TRUE(set_.get_replica("c").get_status().lost_member_names().empty());
     set_.start_member("d");
-    EXPECT_EQ(set_.wait_for_primary(), "d");
+    EXPECT_EQ(set_.elect_with_consent(), "d");
     set_.kill_member("c");
     EXPECT_TRUE(set_.check_commands().ok());
   }
@@ -294,6 +295,7 @@ TEST_F(MembershipTest, MemberThatMissedAReplacementRecoversWithTheRegisteredMemb
   };
   set_.set_registry([&](MonotonicTime /*deadline*/) { return read_registry(members); });
   for (const char* name : {"a", "b", "d"}) set_.start_member(name);
+  set_.elect_with_consent();
   EXPECT_TRUE(set_.check_commands().ok());
   EXPECT_EQ(set_.get_replica("a").get_replica_set().version(), members.version());
   EXPECT_TRUE(is_voter(set_.get_replica("a").get_replica_set(), "d"));

@@ -16,6 +16,8 @@ inline constexpr rpc::Method<FindPrimaryRequest, FindPrimaryReply> find_primary_
 inline constexpr Duration membership_poll_duration = 5s;
 // Calls Replica::trust_disk.
 inline constexpr rpc::Method<Empty, Empty> trust_disk_method{102};
+// Calls Consensus::retire. A member of another set refuses it.
+inline constexpr rpc::Method<RetireRequest, Empty> retire_method{402};
 inline constexpr rpc::Method<HoldSnapshotRequest, Empty> hold_snapshot_method{105};
 inline constexpr rpc::Method<ScanSnapshotRequest, ScanSnapshotReply> scan_snapshot_method{
     106, WorkClass::maintenance, rpc::Cancellation::at_any_time};

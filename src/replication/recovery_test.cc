@@ -236,8 +236,12 @@ TEST(UnanimousElectionTest, RecoveringWinnerRebuildsBothFollowers) {
   TestSet set(make_small_log_options());
   set.write_commands(300, 1000);
   const std::string primary = set.wait_until_converged();
-  for (const char* name : {"a", "b", "c"}) set.cut_power(name);
-  for (const std::string& name : set.list_others(primary)) set.exchange_host(name, {});
+  // Their markers show that nothing is lost.
+  for (const std::string& name : set.list_others(primary)) {
+    set.kill_member(name);
+    set.wipe_disk(name);
+  }
+  set.cut_power(primary);
   for (const char* name : {"a", "b", "c"}) set.start_member(name);
   EXPECT_EQ(set.wait_until_converged(), primary);
   EXPECT_TRUE(set.check_commands().ok());
@@ -357,6 +361,7 @@ TEST_F(LostMajorityTest, ElectionWithTwoEmptyDisksOutranksTheLostTerms) {
   empty_member(holder_);
   set_.start_member(primary_);
   set_.start_member(laggard_);
+  set_.elect_with_consent();
   set_.write_commands(50);
   EXPECT_TRUE(follows_recovery(lost_term_, get_term(laggard_)));
   set_.kill_member(primary_);

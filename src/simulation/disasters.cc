@@ -21,6 +21,26 @@ Task<> FaultInjector::empty_replica_set() {
   for (Process* member : members) member->start();
 }
 
+// Nobody accepts the loss, so the set must not elect the member that is behind.
+Task<> FaultInjector::empty_majority() {
+  const std::string set_name = co_await reserve_replica_set(cluster_.get_set_names());
+  const std::vector<Process*> members = cluster_.get_members(set_name);
+  Process* survivor = random_.choose_element(members);
+  survivor->kill();
+  co_await wait_for_fault_duration();
+  WAYBILL_LOG(runtime_, warning, "majority_emptied", "set={} survivor={}", set_name,
+              survivor->get_name());
+  recorder_.add_lost_set(set_name, SetLoss::emptied);
+  if (set_name == config_set_name)
+    recorder_.permit_error(ErrorCode::shard_not_found, Duration::max());
+  for (Process* member : members) {
+    if (member == survivor) continue;
+    member->lose_power();
+    member->wipe_disk();
+  }
+  for (Process* member : members) member->start();
+}
+
 Task<> FaultInjector::corrupt_replica_set() {
   const std::string set_name = co_await reserve_replica_set(cluster_.get_shard_names());
   for (Process* member : cluster_.get_members(set_name)) {

@@ -67,6 +67,7 @@ FaultInjector::FaultInjector(Cluster& cluster, Recorder& recorder, ParameterSour
   DRAW_PARAMETER(source, parameters_, job_latency.spike_maximum, 20ms, 300ms);
   DRAW_PARAMETER(source, parameters_, uncharged_unit_time, 1us, 1us, 40us, 300us);
   parameters_.empties_set = source.draw_switch("emptied_set", 0.03);
+  parameters_.empties_majority = source.draw_switch("emptied_majority", 0.03);
   parameters_.corrupts_set = source.draw_switch("corrupted_set", 0.03);
   supervisor_.spawn(supervise_processes());
 }
@@ -84,6 +85,7 @@ void FaultInjector::start_with_shards() {
   has_registered_shards_ = true;
   start();
   if (parameters_.empties_set) fault_tasks_.spawn(empty_replica_set());
+  if (parameters_.empties_majority) fault_tasks_.spawn(empty_majority());
   if (parameters_.corrupts_set) fault_tasks_.spawn(corrupt_replica_set());
 }
 

@@ -43,6 +43,7 @@ class FaultInjector {
     double triggered_fault_probability = 0;
     Duration uncharged_unit_time{};
     bool empties_set = false;
+    bool empties_majority = false;
     bool corrupts_set = false;
     simulated_runtime::NetworkConditions network;
     simulated_runtime::LatencyModel job_latency;
@@ -107,6 +108,7 @@ class FaultInjector {
 
   // disasters.cc
   Task<> empty_replica_set();
+  Task<> empty_majority();
   Task<> corrupt_replica_set();
   // Waits for a random time, and until one of the sets has no damaged disk.
   Task<std::string> reserve_replica_set(std::vector<std::string> set_names);

@@ -15,15 +15,18 @@ before(async () => {
 });
 after(() => cluster?.destroy());
 
+const encodeSmallInteger = (field, value) => [0x80 | ((field << 3) & 0x7f), field >> 4, value];
 const encodeText = (field, text) => [(field << 3) | 2, text.length, ...Buffer.from(text)];
 
 /** Returns the first frame from a shard. A `newest` of 0 is the handshake of commit b21c06d. */
-async function sendHello(oldest, newest) {
+async function sendHello(oldest, newest, clusterVersion = 1) {
   const settings = await readFile(path.join(cluster.directory, 'cluster.toml'), 'utf8');
   const [, clusterId] = settings.match(/cluster_id = ['"](.*)['"]/);
   const body = Buffer.from([
     ...[1 << 3, oldest, 6 << 3, newest],
     ...[...encodeText(2, clusterId), ...encodeText(3, 'shard0'), ...encodeText(4, 'tester')],
+    // may_lack_cluster_uuid and newest_cluster_version.
+    ...[...encodeSmallInteger(101, 1), ...encodeSmallInteger(102, clusterVersion)],
   ]);
   const socket = await connectSocket((await cluster.getMembers('shard0'))[0].port);
   const header = [encodeInt32(body.length), encodeInt32(frameKinds.hello), Buffer.alloc(16)];
@@ -39,7 +42,13 @@ async function sendHello(oldest, newest) {
 test('a later release is accepted with the newest common version', async () => {
   const { kind, body } = await sendHello(2, 100);
   assert.equal(kind, frameKinds.acceptance);
-  assert.deepEqual([...body], [1 << 3, 3]);
+  assert.deepEqual([...body], [1 << 3, 3, ...encodeSmallInteger(100, 1)]);
+});
+
+test('a release that lacks the cluster version is refused', async () => {
+  const { kind, body } = await sendHello(3, 3, 0);
+  assert.equal(kind, frameKinds.refusal);
+  assert.match(`${body}`, /tester runs release 0.2, but shard0-\d has cluster_version=0.3/);
 });
 
 for (const [oldest, newest, range] of [

@@ -113,7 +113,7 @@ Plan plan_shard_replacement(const Catalog& catalog, const replication::ReplicaSe
 }
 
 Status require_cluster(const Catalog& catalog) {
-  if (!catalog.cluster.lacks_cluster()) return {};
+  if (catalog.cluster.format_version() != 0 && !catalog.cluster.lacks_cluster()) return {};
   return make_error(ErrorCode::shard_not_found,
                     "the config service holds no cluster. If it had one, its members have lost "
                     "their data; see 'A lost replica set' in operations.md. To form a new "

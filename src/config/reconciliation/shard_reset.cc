@@ -6,6 +6,7 @@
 #include "config/commands/rename_plans.h"
 #include "config/reconciliation/catalog_verifier.h"
 #include "config/reconciliation/shard_repair.h"
+#include "config/topology/set_retirement.h"
 #include "config/topology/shard_registration.h"
 #include "messages/lost_ranges.h"
 #include "messages/shard_methods.h"
@@ -217,7 +218,12 @@ Task<Result<ShardRecord>> reset_shard(const Context& context, CommandRunner& com
   set.expect_set_id(set_id);
   CO_ASSIGN_OR_RETURN(const ShardRecord* registered, catalog.resolve_shard(request.name()));
   if (registered->set_id() != set_id) {
-    CO_RETURN_IF_ERROR(co_await require_no_primary(context, *registered));
+    const ShardRecord former = *registered;
+    CO_RETURN_IF_ERROR(co_await require_no_primary(context, former));
+    // A successor that the command refuses must not cost the former members.
+    CO_RETURN_IF_ERROR(plan_succession(catalog, request.name(), successor));
+    CO_RETURN_IF_ERROR(co_await retire_former_members(context, former, successor.shard(),
+                                                      request.are_former_members_stopped()));
   }
   const auto planner = [&]() -> Plan {
     ASSIGN_OR_RETURN(const ShardRecord* shard, catalog.resolve_shard(request.name()));

@@ -33,6 +33,15 @@ Task<Result<messages::NodeStatus>> ShardConnections::get_node_status(const rpc::
                                   runtime_.get_deadline_after(options_.shard_call_timeout));
 }
 
+Task<Status> ShardConnections::retire_member(rpc::Peer peer) {
+  replication::RetireRequest request;
+  request.set_set_id(peer.set_id);
+  CO_RETURN_IF_ERROR(
+      co_await client_.call(replication::retire_method, peer, request,
+                            runtime_.get_deadline_after(options_.shard_call_timeout)));
+  co_return Status();
+}
+
 Task<Result<replication::ReplicaSet>> ShardConnections::discover_replica_set(
     const messages::AddShardRequest& request) {
   if (request.name().empty() || request.name() == client_.get_identity().set_name) {

@@ -119,6 +119,7 @@ class ShardConnections {
 
   Task<Result<messages::ReachShardReply>> reach_shard(const messages::ReachShardRequest& request);
   Task<Result<messages::NodeStatus>> get_node_status(const rpc::Peer& peer);
+  Task<Status> retire_member(rpc::Peer peer);
 
   // Asks the nodes at the request's addresses for the members of their replica set.
   Task<Result<replication::ReplicaSet>> discover_replica_set(

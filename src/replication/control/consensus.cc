@@ -56,6 +56,7 @@ Task<Status> Consensus::start() {
   }
   CO_RETURN_IF_ERROR(co_await hard_state_file_.open());
   const std::optional<ReplicaSet> removal = co_await read_removal(context_);
+  CO_ASSIGN_OR_RETURN(const bool has_retired, co_await has_retirement_file(context_));
   const HardState& hard_state = hard_state_file_.get_durable_state();
   CO_ASSIGN_OR_RETURN(DiskState disk, marker_.open(context_.options.marker_path, hard_state,
                                                    logs_.get_active_log()->get_term_index(),
@@ -64,6 +65,7 @@ Task<Status> Consensus::start() {
   core_.start(observe_local_state(), hard_state, std::move(disk));
   refresh_members();
   if (removal) run_step([&](Core& core) { core.learn_members(*removal); });
+  if (has_retired || is_retired_) run_step([](Core& core) { core.retire(); });
   tasks_.spawn(run_hard_state_writes());
   tasks_.spawn(run_ticks());
   co_return Status();
@@ -224,6 +226,22 @@ Task<Result<VoteReply>> Consensus::handle_vote_request(const VoteRequest& reques
   VoteReply reply = run_step([&](Core& core) { return core.handle_vote_request(request); });
   if (reply.is_granted() && !request.is_pre_vote()) co_await wait_for_hard_state_sync();
   co_return reply;
+}
+
+Task<Status> Consensus::retire(std::uint64_t set_id) {
+  const std::uint64_t own_id = core_.get_members().id();
+  if (own_id != 0 && own_id != set_id) {
+    co_return make_error(ErrorCode::wrong_peer, "{} is in the set with id={:016x}, not id={:016x}",
+                         context_.name, own_id, set_id);
+  }
+  if (is_primary() || !get_primary_name().empty()) {
+    co_return make_error(ErrorCode::illegal_operation, "the set of {} has a primary",
+                         context_.name);
+  }
+  is_retired_ = true;
+  if (context_.is_started) run_step([](Core& core) { core.retire(); });
+  WAYBILL_LOG(context_.runtime, warning, "member_retired", "set_id={:016x}", set_id);
+  co_return co_await write_retirement_file(context_);
 }
 
 void Consensus::handle_primary_error(Term term, const Error& error) {

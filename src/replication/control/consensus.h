@@ -66,6 +66,8 @@ class Consensus {
   // Fails unless this member is the primary of the sender.
   Status handle_report(const FollowerReport& report);
   Task<Result<VoteReply>> handle_vote_request(const VoteRequest& request);
+  // Durably ends this disk's part in the set `set_id`. Refused while the member knows a primary.
+  Task<Status> retire(std::uint64_t set_id);
   // Reports a failed call to the primary of `term`.
   void handle_primary_error(Term term, const Error& error);
 
@@ -138,6 +140,8 @@ class Consensus {
   rpc::Client client_;
   Published published_;
   bool is_serving_primary_ = false;
+  // Also before the Core has started.
+  bool is_retired_ = false;
   MonotonicTime start_time_;
   // Until when offer_reverse_streams runs, by voter.
   std::map<rpc::Peer, MonotonicTime> offer_deadlines_;

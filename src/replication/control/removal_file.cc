@@ -10,6 +10,10 @@ std::string get_path(const MemberContext& context) {
   return context.options.directory + "/removed";
 }
 
+std::string get_retirement_path(const MemberContext& context) {
+  return context.options.directory + "/retired";
+}
+
 }  // namespace
 
 Task<std::optional<ReplicaSet>> read_removal(const MemberContext& context) {
@@ -35,6 +39,20 @@ Task<> write_removal(const MemberContext& context, ReplicaSet members) {
   if (!written.ok()) {
     WAYBILL_LOG(context.runtime, warning, "removal_not_stored", "{}", written.error().message);
   }
+}
+
+Task<Result<bool>> has_retirement_file(const MemberContext& context) {
+  auto check = [&file_system = context.runtime.get_file_system(),
+                path = get_retirement_path(context)] { return file_system.path_exists(path); };
+  co_return co_await run_in_background(context.runtime, ThreadPool::log, std::move(check));
+}
+
+Task<Status> write_retirement_file(const MemberContext& context) {
+  auto write = [&file_system = context.runtime.get_file_system(),
+                path = get_retirement_path(context)] {
+    return replace_file(file_system, path, "");
+  };
+  co_return co_await run_in_background(context.runtime, ThreadPool::log, std::move(write));
 }
 
 }  // namespace waybill::replication

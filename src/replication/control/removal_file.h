@@ -13,4 +13,8 @@ Task<std::optional<ReplicaSet>> read_removal(const MemberContext& context);
 // Logs a failure.
 Task<> write_removal(const MemberContext& context, ReplicaSet members);
 
+// The file `retired`, whose existence makes a member call Core::retire at its start.
+Task<Result<bool>> has_retirement_file(const MemberContext& context);
+Task<Status> write_retirement_file(const MemberContext& context);
+
 }  // namespace waybill::replication

@@ -28,7 +28,7 @@ Duration Core::get_election_delay() const {
 
 bool Core::can_campaign() const {
   if (local_.awaits_registry && is_recovering() && local_.set_id != 0) return false;
-  if (local_.now < unreachable_until_) return false;
+  if (is_retired_ || local_.now < unreachable_until_) return false;
   // A halted member cannot serve, but it may have to pass its log to the others.
   return is_voter(members_, get_name()) && !local_.is_installing &&
          (!local_.is_halted || has_refused_outdated_log_);
@@ -105,6 +105,7 @@ bool Core::accepts_members(const VoteRequest& request) const {
 }
 
 bool Core::grant_vote(const VoteRequest& request) {
+  if (is_retired_) return false;
   const Term term{request.term()};
   if (!request.is_pre_vote()) observe_term(term);
   if (Primary* primary = std::get_if<Primary>(&role_)) {
@@ -212,7 +213,9 @@ void Core::handle_vote_reply(const std::string& voter_name, const VoteRequest& r
 Tally Core::count_votes(Votes votes) const {
   VoteReply& own_vote = votes[get_name()] = make_vote_reply(get_successor(get_term()), get_name());
   own_vote.set_is_granted(true);
-  return replication::count_votes(members_, get_name(), local_.last_entry, votes);
+  ReplicaSet members = members_;
+  members.set_id(local_.set_id);
+  return replication::count_votes(members, get_name(), local_.last_entry, votes);
 }
 
 void Core::check_campaign() {
@@ -230,8 +233,9 @@ void Core::check_campaign() {
   }
   if (!pre_vote_) return;
   const Tally tally = count_votes(pre_vote_->votes);
-  pre_vote_->lost_index = tally.lost_index;
+  pre_vote_->tally = tally;
   if (tally.lost_index > 0) WAYBILL_PROBE(effects_, "marker_prevented_unanimous_election");
+  if (!tally.lost_member_names.empty()) WAYBILL_PROBE(effects_, "lost_quorum_awaits_consent");
   if (tally.is_won && can_campaign()) become_candidate(needs_recovery_term(tally));
 }
 

@@ -143,6 +143,7 @@ void Core::select_members() {
 }
 
 bool Core::has_been_removed() const {
+  if (is_retired_) return true;
   return members_.version() > logged_members_.version() &&
          find_member(logged_members_, get_name()) != nullptr &&
          find_member(members_, get_name()) == nullptr;
@@ -191,6 +192,11 @@ void Core::trust_disk() {
   end_recovery();
   if (find_primary_role() != nullptr) append_disk_epoch(get_name(), disk_.epoch);
   if (const Follower* follower = find_follower_role()) send_report(*follower);
+}
+
+void Core::retire() {
+  is_retired_ = true;
+  become_follower();
 }
 
 void Core::observe_term(Term term) {

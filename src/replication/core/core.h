@@ -57,6 +57,8 @@ class Core {
   // The first step of trust-disk. The new hard state must be durable before the second.
   void start_recovery_term() { observe_term(choose_recovery_term()); }
   void trust_disk();
+  // From now on, the member neither campaigns, votes nor follows a primary.
+  void retire();
 
   // Inputs from other members. A granted real vote must not be sent before is_hard_state_durable.
   VoteReply handle_vote_request(const VoteRequest& request);
@@ -108,8 +110,9 @@ class Core {
   const DiskState& get_disk_state() const { return disk_; }
   bool is_recovering() const { return disk_.is_recovering; }
   const ReplicaSet& get_members() const { return members_; }
-  // The log lists this member, but a newer committed membership does not.
+  // The log lists this member, but a newer committed membership does not. Or it is retired.
   bool has_been_removed() const;
+  bool is_retired() const { return is_retired_; }
   // The followed primary's history began with a recovery, and this log has none of its entries yet.
   // The applied state may then belong to a history that was given up.
   bool may_have_diverged() const;
@@ -130,15 +133,15 @@ class Core {
   std::vector<std::string> list_silent_voters() const;
   // How long a running voter must be silent in a campaign to count as unreachable.
   Duration get_unreachable_duration() const { return 5 * configuration_.election_timeout; }
-  // Tally::lost_index of the current campaign.
-  LogIndex get_lost_index() const { return pre_vote_ ? pre_vote_->lost_index : 0; }
+  // Of the current requests for pre-votes.
+  Tally get_tally() const { return pre_vote_ ? pre_vote_->tally : Tally(); }
 
  private:
   // Requests for pre-votes are repeated until they succeed or a primary appears.
   struct PreVote {
     MonotonicTime start_time;
     Votes votes;
-    LogIndex lost_index = 0;
+    Tally tally;
   };
 
   template <typename... Arguments>
@@ -225,6 +228,7 @@ class Core {
   std::optional<PreVote> pre_vote_;
   // In this term, a candidate's log was shorter than this member's.
   bool has_refused_outdated_log_ = false;
+  bool is_retired_ = false;
 
   Effects effects_;
 };

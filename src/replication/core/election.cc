@@ -39,6 +39,26 @@ bool is_lagging(const VoteReply& vote, const VoteReply& candidate_vote) {
                                        get_seconds(HybridTime{candidate_vote.last_time()}));
 }
 
+// A marker names the last entry that its member acknowledged. Without one, only an empty disk is
+// known to be lost: an old one looks like that of a member that was behind.
+bool may_have_lost_entries(const VoteReply& vote, EntryId last_entry) {
+  const MarkerEvidence& marker = vote.marker();
+  if (marker.entry_index() == 0) return vote.last_index() == 0;
+  return !is_log_current(last_entry, {marker.entry_index(), Term{marker.entry_term()}});
+}
+
+std::vector<std::string> find_lost_quorum(const ReplicaSet& members, EntryId last_entry,
+                                          const Votes& votes) {
+  if (members.id() == 0 || is_loss_accepted(votes)) return {};
+  std::vector<std::string> names;
+  for (const auto& [name, vote] : votes) {
+    if (may_have_lost_entries(vote, last_entry)) names.push_back(name);
+  }
+  const auto is_lost = [&](const std::string& name) { return std::ranges::count(names, name) > 0; };
+  if (!is_quorum(members, is_lost)) names.clear();
+  return names;
+}
+
 }  // namespace
 
 Tally count_votes(const ReplicaSet& members, const std::string& candidate_name, EntryId last_entry,
@@ -74,7 +94,8 @@ Tally count_votes(const ReplicaSet& members, const std::string& candidate_name, 
   tally.has_outdated_voter = tally.may_lose_entries && std::ranges::any_of(votes, is_outdated);
   if (std::ranges::all_of(members.members(), has_new_grant)) {
     tally.lost_index = find_lost_index(last_entry, votes);
-    tally.is_unanimous = tally.lost_index == 0;
+    tally.lost_member_names = find_lost_quorum(members, last_entry, votes);
+    tally.is_unanimous = tally.lost_index == 0 && tally.lost_member_names.empty();
   }
   tally.is_won =
       tally.is_unanimous || (is_trusted(candidate_name) && is_quorum(members, is_trusted));

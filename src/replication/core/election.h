@@ -2,6 +2,7 @@
 
 #include <map>
 #include <string>
+#include <vector>
 
 #include "replication/core/types.h"
 
@@ -13,7 +14,7 @@ using Votes = std::map<std::string, VoteReply>;
 struct Tally {
   // Either a quorum of members that are not recovering granted their votes, or is_unanimous.
   bool is_won = false;
-  // Every voter granted its vote in a term above its own, and no marker shows a loss.
+  // Every voter granted its vote in a term above its own, and no loss awaits an operator's consent.
   bool is_unanimous = false;
   // No quorum of the granted votes is from disks that are known to hold what they acknowledged.
   bool may_lose_entries = false;
@@ -26,8 +27,12 @@ struct Tally {
   // If only restart markers prevent a unanimous win: an index that the set has acknowledged and the
   // candidate lacks. Otherwise zero.
   LogIndex lost_index = 0;
+  // If only they prevent a unanimous win: a quorum of voters whose disks are lost, and that may
+  // have acknowledged entries that the candidate lacks.
+  std::vector<std::string> lost_member_names;
 };
 
+// members.id() is zero unless the candidate knows that the set has committed an entry.
 Tally count_votes(const ReplicaSet& members, const std::string& candidate_name, EntryId last_entry,
                   const Votes& votes);
 

@@ -13,6 +13,8 @@ constexpr int round_trip_decay_divisor = 8;
 constexpr int max_successor_loss_count = 8;
 // In election timeouts: enough for the other members to elect one of themselves.
 constexpr int unreachable_timeout_factor = 10;
+// Of ReplicaSet.recoveries, which every refusal to a client carries.
+constexpr int max_recovery_count = 4;
 
 // Returns the highest value that a majority of the voters has reached. The primary is a voter with
 // `own_value`; each voting follower has its `field`.
@@ -65,6 +67,15 @@ Admission make_admission(std::uint64_t process_id, std::uint64_t disk_epoch, Log
   return admission;
 }
 
+void add_recovery(ReplicaSet& members, Term term, EntryId last_entry) {
+  auto& recoveries = *members.mutable_recoveries();
+  if (recoveries.size() >= max_recovery_count) recoveries.erase(recoveries.begin());
+  Recovery& recovery = *recoveries.Add();
+  recovery.set_term(to_underlying(term));
+  recovery.set_last_index(last_entry.index);
+  recovery.set_last_term(to_underlying(last_entry.term));
+}
+
 }  // namespace
 
 Primary& Core::get_primary_role() {
@@ -94,6 +105,7 @@ void Core::become_primary(const Votes& unanimous_votes, bool is_recovery, const 
     if (tally.is_lossy) members.set_lossy_term(to_underlying(get_term()));
     if (tally.has_outdated_voter) members.set_outdated_voter_term(to_underlying(get_term()));
   }
+  if (is_recovery) add_recovery(members, get_term(), local_.last_entry);
   // A lost history may have assigned epochs that no voter knows.
   const auto get_next_epoch = [&](std::uint64_t epoch) {
     return std::max(epoch + 1, is_recovery ? to_underlying(get_term()) : 0);

@@ -2,14 +2,24 @@
 
 #include <algorithm>
 
+#include "replication/methods.h"
+
 namespace waybill::replication {
+namespace {
+
+constexpr Duration status_timeout = 5s;
+constexpr Duration save_retry_delay = 5s;
+
+}  // namespace
 
 EntryReceiver::EntryReceiver(MemberContext& context, Consensus& consensus, LogSet& logs,
-                             Rebuild& rebuild, rpc::Peer primary)
+                             Rebuild& rebuild, DiscardedEntries& discarded_entries,
+                             rpc::Peer primary)
     : context_(context),
       consensus_(consensus),
       logs_(logs),
       rebuild_(rebuild),
+      discarded_entries_(discarded_entries),
       primary_(std::move(primary)),
       term_(consensus.get_core().get_term()),
       heartbeat_arrived_(context.runtime),
@@ -28,8 +38,53 @@ void EntryReceiver::handle_heartbeat(const Heartbeat& heartbeat) {
   }
 }
 
+// An empty log is the evidence of a lost disk. A primary that no quorum supports may have been
+// deposed, and must not fill it with a stale log.
+bool EntryReceiver::awaits_admission() const {
+  const Core& core = consensus_.get_core();
+  return core.is_recovering() && logs_.get_active_log()->get_last_index() == 0 &&
+         core.find_follower_role()->admission.index() == 0;
+}
+
+Task<Status> EntryReceiver::preserve_given_up_entries() {
+  const LogPosition last = logs_.get_active_log()->get_last_position();
+  if (last.index == 0 || !follows_recovery(last.term, term_)) co_return Status();
+  const Empty request;
+  const MonotonicTime deadline = context_.runtime.get_deadline_after(status_timeout);
+  CO_ASSIGN_OR_RETURN(const MemberStatus primary,
+                      co_await consensus_.get_control_client().call(get_status_method, primary_,
+                                                                    request, deadline));
+  if (Term{primary.term()} != term_ || primary.last_index() == 0) {
+    co_return make_error(ErrorCode::not_primary, "{} has left term {}", primary_.name, term_);
+  }
+  const std::shared_ptr<Log> log = logs_.get_active_log();
+  const std::optional<LogIndex> index =
+      find_given_up_index(log->get_term_index(), primary.replica_set());
+  if (!index) co_return Status();
+  // A rebuild would replace the applied state, which no file of entries preserves.
+  if (*index <= consensus_.get_core().get_commit_index()) {
+    stop_diverged_member(*index);
+    co_return make_error(ErrorCode::illegal_operation, "entry {} has been applied", *index);
+  }
+  const Status saved = co_await discarded_entries_.save_entries(log, *index);
+  if (!saved.ok()) {
+    WAYBILL_LOG(context_.runtime, error, "entries_not_saved",
+                "the member keeps the entries from {} that a recovery has given up, and does not "
+                "follow {}: {}",
+                *index, primary_.name, saved.error().message);
+    co_await sleep_for(context_.runtime, save_retry_delay);
+  }
+  co_return saved;
+}
+
 Task<> EntryReceiver::run_sessions() {
   Runtime& runtime = context_.runtime;
+  while (awaits_admission()) co_await heartbeat_arrived_.wait();
+  while (true) {
+    const Status preserved = co_await preserve_given_up_entries();
+    if (preserved.ok()) break;
+    co_await heartbeat_arrived_.wait();
+  }
   while (true) {
     const MonotonicTime retry_time =
         runtime.get_deadline_after(context_.options.get_heartbeat_interval() / 2);

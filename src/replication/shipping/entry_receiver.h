@@ -4,6 +4,7 @@
 #include <string>
 
 #include "replication/control/consensus.h"
+#include "replication/discarded_entries.h"
 #include "replication/rebuild.h"
 #include "replication/shipping/fragment_compression.h"
 
@@ -18,7 +19,7 @@ namespace waybill::replication {
 class EntryReceiver {
  public:
   EntryReceiver(MemberContext& context, Consensus& consensus, LogSet& logs, Rebuild& rebuild,
-                rpc::Peer primary);
+                DiscardedEntries& discarded_entries, rpc::Peer primary);
 
   void handle_heartbeat(const Heartbeat& heartbeat);
 
@@ -30,6 +31,9 @@ class EntryReceiver {
   };
 
   Task<> run_sessions();
+  bool awaits_admission() const;
+  // Must succeed before the first pull, which may truncate the log or start a rebuild.
+  Task<Status> preserve_given_up_entries();
   Task<> run_pulls(TaskGroup& session_tasks, bool is_first);
   bool is_session_current() const;
   void end_session();
@@ -47,6 +51,7 @@ class EntryReceiver {
   Consensus& consensus_;
   LogSet& logs_;
   Rebuild& rebuild_;
+  DiscardedEntries& discarded_entries_;
   rpc::Peer primary_;
   Term term_;
   // Each session has its own connection, so nothing of an earlier one is queued or running on it.

@@ -95,6 +95,8 @@ class TestSet {
   std::string find_primary();
   // These fail the test on timeout.
   std::string wait_for_primary();
+  // As wait_for_primary, but accepts the loss if a member asks for that.
+  std::string elect_with_consent();
   // Waits until every running member serves and has applied the primary's whole log.
   std::string wait_until_converged();
   // The running members other than `name`.

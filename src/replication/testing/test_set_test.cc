@@ -188,6 +188,21 @@ std::string TestSet::wait_for_primary() {
   return find_primary();
 }
 
+std::string TestSet::elect_with_consent() {
+  const auto find_candidate = [this] {
+    return std::ranges::find_if(members_, [](const auto& entry) {
+      return !entry.second->get_replica().get_status().lost_member_names().empty();
+    });
+  };
+  std::ignore = world_.run_until(
+      [&] { return !find_primary().empty() || find_candidate() != members_.end(); });
+  if (const auto candidate = find_candidate(); candidate != members_.end()) {
+    TestMember& member = *candidate->second;
+    CHECK(member.get_runtime().run_task(member.get_replica().trust_disk()).ok());
+  }
+  return wait_for_primary();
+}
+
 std::string TestSet::wait_until_converged() {
   const auto is_converged = [&] {
     const std::string primary_name = find_primary();

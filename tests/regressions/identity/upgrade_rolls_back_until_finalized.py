@@ -1,6 +1,6 @@
-"""Upgrades a cluster of the previous release under writes, rolls it back, upgrades and finalizes it.
+"""Upgrades a cluster under writes, rolls it back, upgrades it again and finalizes the upgrade.
 
-Expected: every increment applies once. A shard that is added before finalize-upgrade rolls back too.
+Expected: every increment applies once. A shard that is added in between rolls back too.
 finalize-upgrade is refused while a member or a router runs the previous release, or a member is
 down. Afterwards that release is refused on a member's data directory and on the wire, and the nodes
 restart with and without the setting cluster_uuid.

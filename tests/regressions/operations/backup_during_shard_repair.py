@@ -11,7 +11,7 @@ import os
 from archive_support import read_backup_documents
 from deployment import Deployment
 from harness import IS_CONTROL, run_case, run_waybill, wait_until
-from recovery_support import call_or_none, reboot_set, remove_data
+from recovery_support import call_or_none, lose_majority
 
 DOCUMENT_COUNT = 12000
 
@@ -33,7 +33,7 @@ def case():
         survivor.stop()
         client.app.parcels.update_one({"_id": 0}, {"$set": {"hub": 0}})
         client.admin.command("shardCollection", "app.parcels", key={"hub": 1})
-        reboot_set(deployment, "shard0", lambda member: member is survivor or remove_data(member))
+        lose_majority(deployment, survivor)
 
         def count_documents():
             return call_or_none("count", lambda: client.app.parcels.count_documents({}))

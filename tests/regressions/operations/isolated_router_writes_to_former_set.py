@@ -6,7 +6,8 @@ Steps: router-1 and the members of shard0 are cut off from every other node (par
 root, unshare, ip and nft), or are paused and later resumed together (pause). Meanwhile the operator
 resets shard0 with three new members. Clients of router-1 insert documents.
 
-Expected (B1): each insert reaches the new members or is refused.
+Expected (B1): the reset is refused. If the operator wrongly declares paused members stopped, each
+insert reaches the new members or is refused.
 Got: the former members acknowledge inserts that no router sees afterwards.
 --control kills the former members before the reset, as the manual requires.
 """
@@ -67,7 +68,13 @@ def case():
         else:
             for node in isolated_nodes:
                 node.process.send_signal(signal.SIGSTOP)
-        deployment.run("reset-shard", "shard0", "--with", new_members[0].members, "--yes")
+        arguments = ["reset-shard", "shard0", "--with", new_members[0].members, "--yes"]
+        result = deployment.run(*arguments, check=False)
+        if result.returncode != 0:
+            assert "--former-members-stopped" in result.stderr, result.stderr
+            if IS_PARTITION and not IS_CONTROL:
+                return None
+            deployment.run(*arguments, "--former-members-stopped")
         current_collection = deployment.connect(0).test.parcels
         current_collection.insert_one({"_id": "after-reset"})
 

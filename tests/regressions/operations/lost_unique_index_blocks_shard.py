@@ -12,7 +12,7 @@ import time
 
 from deployment import Deployment
 from harness import IS_CONTROL, run_case
-from recovery_support import call_or_none
+from recovery_support import accept_lost_entries, call_or_none
 
 
 def case():
@@ -34,6 +34,7 @@ def case():
             member.remove_marker()
         for member in [survivor, *lost_members]:
             member.start()
+        accept_lost_entries(deployment, "shard0")
         deployment.wait_for_members("shard0")
         if not call_or_none("createIndex", lambda: parcels.create_index("hub")):
             return "the shard does not serve"

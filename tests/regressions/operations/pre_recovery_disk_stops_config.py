@@ -13,7 +13,14 @@ import time
 
 from deployment import Deployment
 from harness import IS_CONTROL, run_case
-from recovery_support import call_or_none, format_shard, reboot_set, remove_data, restart_router
+from recovery_support import (
+    call_or_none,
+    format_shard,
+    lose_majority,
+    reboot_set,
+    remove_data,
+    restart_router,
+)
 
 
 def case():
@@ -33,7 +40,7 @@ def case():
             time.sleep(1)
         survivor.stop()
 
-        reboot_set(deployment, "shard0", lambda member: member is survivor or remove_data(member))
+        lose_majority(deployment, survivor)
         deployment.wait_for_members("shard0")
         # The config primary contacts each shard every 10 s.
         time.sleep(12)

@@ -42,7 +42,14 @@ def run_attempt():
             member.members = deployment.format_members("shard1")
             member.start()
         wait_until(lambda: all("node_started" in node.read_log() for node in successors), "starts")
-        deployment.run("reset-shard", "shard1", "--yes", "--with", successors[0].members)
+        deployment.run(
+            "reset-shard",
+            "shard1",
+            "--yes",
+            "--former-members-stopped",
+            "--with",
+            successors[0].members,
+        )
         remove_shard(client, "shard1")
         for member in successors:
             member.stop()

@@ -20,7 +20,7 @@ import time
 
 from deployment import Deployment
 from harness import IS_CONTROL, run_case
-from recovery_support import call_or_none
+from recovery_support import accept_lost_entries, call_or_none
 
 VARIANT = next((argument for argument in sys.argv[1:] if argument != "--control"), "rename")
 SERVICE_TIMEOUT_S = int(os.environ.get("SERVICE_TIMEOUT_S", "4"))
@@ -75,6 +75,7 @@ def case():
             member.remove_marker()
         for member in [survivor, *lost_members]:
             member.start()
+        accept_lost_entries(deployment, "shard0")
         deployment.wait_for_members("shard0")
         if is_serving(client):
             return None

@@ -72,6 +72,7 @@ def case():
             run_waybill(
                 "cluster",
                 "reset-shard",
+                "--former-members-stopped",
                 "--settings",
                 settings_path,
                 "shard1",

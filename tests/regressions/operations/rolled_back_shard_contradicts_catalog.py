@@ -17,6 +17,7 @@ from concurrent.futures import ThreadPoolExecutor
 from deployment import Deployment
 from harness import IS_CONTROL, run_case, run_waybill
 from pymongo.errors import DuplicateKeyError, PyMongoError
+from recovery_support import accept_lost_entries
 
 SHARDED_NAMES = ("donated", "received", "dropped", "copying")
 NAMES = (*SHARDED_NAMES, "indexed", "rekeyed", "renamed")
@@ -90,6 +91,7 @@ def case():
             member.remove_marker()
         for member in [survivor, *lost_members]:
             member.start()
+        accept_lost_entries(deployment, "shard0")
         deployment.wait_for_members("shard0")
         client.app.donated.find_one({"hub": 1})
         restore = run_waybill(

@@ -18,6 +18,7 @@ import time
 from deployment import Deployment
 from harness import IS_CONTROL, run_case
 from pymongo.errors import PyMongoError
+from recovery_support import accept_lost_entries
 
 
 def count_documents(deployment, timeout_s):
@@ -51,8 +52,10 @@ def case():
             member.remove_data()
             member.start()
         time.sleep(3)
+        if "accept-loss" in removed.read_log():
+            return "only an operator's consent prevents the election of the removed member"
         successor.start()
-        time.sleep(5)
+        accept_lost_entries(deployment, "shard0")
         document_count = count_documents(deployment, 10)
         print(f"document_count={document_count}\n" + deployment.run("status", check=False).stdout)
         if document_count is None:

@@ -21,7 +21,13 @@ import time
 
 from deployment import Deployment
 from harness import IS_CONTROL, run_case, wait_until
-from recovery_support import call_or_none, restart_router, restore_data, save_data
+from recovery_support import (
+    accept_lost_entries,
+    call_or_none,
+    restart_router,
+    restore_data,
+    save_data,
+)
 
 SET_NAME = "config" if "config" in sys.argv else "shard0"
 DOCUMENT_COUNT = 100
@@ -64,8 +70,10 @@ def case():
         time.sleep(7)
         for member in paused_members:
             member.process.send_signal(signal.SIGCONT)
+        if "accept-loss" in removed.read_log():
+            return "only an operator's consent prevents the election of the removed member"
         successor.start()
-        time.sleep(5)
+        accept_lost_entries(deployment, SET_NAME)
 
         collection = restart_router(deployment, timeoutMS=6000).test.parcels
 

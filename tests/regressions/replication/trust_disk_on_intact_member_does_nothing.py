@@ -2,8 +2,8 @@
 """trust-disk does nothing on the member whose status asks for it.
 
 Steps: one follower is stopped while a write commits. The other two lose their disks but keep their
-markers, and all three start. `cluster status` says of the intact member: "restore a member's data
-directory, or accept the loss with trust-disk". replication.md says "on any member". Run it there.
+markers, and all three start. `cluster status` says that the intact member waits for the
+operator to accept the loss. Run trust-disk there.
 
 Expected (R4, V2): the set elects a primary, or the command fails and names a suitable member.
 Got: exit status 0, and the set still has no primary.
@@ -33,7 +33,7 @@ def case():
             member.start()
         intact_member.start()
         wait_until(
-            lambda: "accept the loss" in deployment.run("status", check=False).stdout,
+            lambda: "accept-loss shard0" in deployment.run("status", check=False).stdout,
             "the loss to be reported",
         )
         target = emptied_members[0] if IS_CONTROL else intact_member

@@ -20,6 +20,7 @@ import time
 
 from deployment import Deployment
 from harness import IS_CONTROL, run_case
+from recovery_support import accept_lost_entries
 
 
 def case():
@@ -38,6 +39,7 @@ def case():
         for member in [survivor, *members]:
             member.remove_marker()
             member.start()
+        accept_lost_entries(deployment, "shard0")
         deployment.wait_for_members("shard0")
         expected_keys = {f"new-{key}" for key in range(100)}
         for key in range(100):

@@ -25,6 +25,7 @@ from archive_support import (
 )
 from harness import BASE_PORT, IS_CONTROL, Cluster, run_case
 from pymongo.errors import OperationFailure
+from recovery_support import accept_lost_entries
 
 
 def case():
@@ -55,7 +56,8 @@ def case():
             cluster.kill_node(member)
         for member in (primary, follower):
             remove_data_and_marker(cluster, member)
-        cluster.run("start")
+        cluster.run("start", check=False)
+        accept_lost_entries(cluster, "shard0")
         cluster.wait_for_members("shard0")
         if is_resumed:
             archiver.start()

@@ -16,7 +16,7 @@ import time
 from deployment import Deployment
 from harness import IS_CONTROL, run_case
 from pymongo.errors import OperationFailure
-from recovery_support import restore_data, save_data
+from recovery_support import accept_lost_entries, restore_data, save_data
 
 HISTORY_LOST = 286
 HAS_OLD_DISKS = "old-disks" in sys.argv
@@ -65,6 +65,7 @@ def check_resume():
                 restore_data(member) if HAS_OLD_DISKS else member.remove_data()
         for member in *others, survivor:
             member.start()
+        accept_lost_entries(deployment, "shard0")
         deployment.wait_for_members("shard0")
         with client.watch() as stream:
             later_token = stream.resume_token

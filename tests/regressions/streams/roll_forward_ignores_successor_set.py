@@ -28,7 +28,12 @@ def check_roll_forward():
             member.start()
         wait_until(lambda: all("node_started" in member.read_log() for member in members), "start")
         deployment.run(
-            "reset-shard", "shard0", "--yes", "--with", deployment.format_members("shard0")
+            "reset-shard",
+            "shard0",
+            "--yes",
+            "--former-members-stopped",
+            "--with",
+            deployment.format_members("shard0"),
         )
         run_waybill("restore", *deployment.target_arguments, "--input", backup, "--shard", "shard0")
         shipments.insert_many([{"_id": index} for index in range(100)])

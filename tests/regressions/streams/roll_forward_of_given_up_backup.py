@@ -10,6 +10,7 @@ Got: it exits with 0, and holds the given-up document beside the later ones.
 from archive_support import Archiver, read_backup_documents, roll_forward, take_backup
 from deployment import Deployment
 from harness import BASE_PORT, IS_CONTROL, run_case, wait_until
+from recovery_support import accept_lost_entries
 
 
 def wait_for_replication(deployment):
@@ -45,6 +46,7 @@ def check_roll_forward():
             member.remove_data()
         for member in primary, follower, survivor:
             member.start()
+        accept_lost_entries(deployment, "shard0")
         deployment.wait_for_members("shard0")
         archiver.start()
         parcels.insert_one({"_id": "after"})

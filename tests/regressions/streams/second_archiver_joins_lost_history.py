@@ -11,6 +11,7 @@ from contextlib import ExitStack
 from archive_support import Archiver, read_backup_documents, roll_forward, take_backup
 from deployment import Deployment
 from harness import BASE_PORT, IS_CONTROL, run_case, wait_until
+from recovery_support import accept_lost_entries
 
 
 def check_roll_forward():
@@ -39,6 +40,7 @@ def check_roll_forward():
             member.remove_data()
         for member in primary, follower, survivor:
             member.start()
+        accept_lost_entries(deployment, "shard0")
         deployment.wait_for_members("shard0")
         wait_until(lambda: "archive_gap" in first.read_log(), "archive_gap")
         if not IS_CONTROL:

@@ -20,7 +20,7 @@ from bson import Timestamp
 from deployment import Deployment
 from harness import IS_CONTROL, run_case
 from pymongo.errors import OperationFailure
-from recovery_support import restore_data, save_data
+from recovery_support import accept_lost_entries, restore_data, save_data
 
 HISTORY_LOST = 286
 IS_MIXED = "previous-release" in sys.argv
@@ -82,6 +82,7 @@ def check_resume():
             deployment.binary = os.environ["WAYBILL_PREVIOUS"]
         for member in others:
             member.start()
+        accept_lost_entries(deployment, "shard0")
         deployment.wait_for_members("shard0")
         parcels.insert_one({"_id": "after"})
         assert parcels.find_one({"_id": "given up"}) is None

@@ -1,0 +1,73 @@
+// waybill cluster accept-loss
+
+#include <fmt/chrono.h>
+
+#include "base/hybrid_clock.h"
+#include "cli/cluster_commands.h"
+
+namespace waybill::cli {
+namespace {
+
+using cluster::Administrator;
+using replication::MemberStatus;
+
+std::string describe_lost_entries(const MemberStatus& survivor) {
+  const std::string& set_name = survivor.replica_set().name();
+  const std::string cause = survivor.lost_index() > 0
+                                ? fmt::format("No disk of {} holds its acknowledged entry {}.",
+                                              set_name, survivor.lost_index())
+                                : fmt::format("{} have lost their disks.",
+                                              fmt::join(survivor.lost_member_names(), " and "));
+  if (survivor.last_index() == 0) {
+    return fmt::format("{} Every member is empty, so all data of {} is given up.", cause, set_name);
+  }
+  const std::time_t last_time = get_seconds(HybridTime{survivor.last_time()});
+  return fmt::format(
+      "{} The longest remaining log, that of {}, ends with entry {} of {:%F %T} UTC. Every write "
+      "that {} acknowledged after that entry is given up, and putting the former data directories "
+      "back no longer restores it.",
+      cause, survivor.name(), survivor.last_index(), fmt::gmtime(last_time), set_name);
+}
+
+Status accept_lost_entries(const ClusterArguments& arguments, Administrator& administrator,
+                           const replication::ReplicaSet& replica_set,
+                           const MemberStatus& survivor) {
+  const std::string loss = describe_lost_entries(survivor);
+  RETURN_IF_ERROR(confirm_action(arguments, loss));
+  // The operator may have taken long to answer.
+  ASSIGN_OR_RETURN(const std::optional<MemberStatus> current,
+                   administrator.find_pending_loss(replica_set));
+  if (!current || describe_lost_entries(*current) != loss) {
+    return make_error(ErrorCode::conflicting_operation_in_progress,
+                      "the members of {} have changed meanwhile; nothing was given up",
+                      replica_set.name());
+  }
+  RETURN_IF_ERROR(administrator.trust_disk(replica_set, survivor.name()));
+  fmt::print("{} continues from the log of {}.\n", replica_set.name(), survivor.name());
+  return {};
+}
+
+Status accept_loss(const ClusterArguments& arguments) {
+  return run_on_replica_set(
+      arguments,
+      [&](Administrator& administrator, const replication::ReplicaSet& replica_set) -> Status {
+        ASSIGN_OR_RETURN(const std::optional<MemberStatus> survivor,
+                         administrator.find_pending_loss(replica_set));
+        if (survivor) return accept_lost_entries(arguments, administrator, replica_set, *survivor);
+        return make_error(ErrorCode::illegal_operation, "{} has a primary, and no loss to accept",
+                          replica_set.name());
+      },
+      /*may_use_settings=*/true);
+}
+
+}  // namespace
+
+void register_accept_loss_command(ClusterCommands& commands) {
+  CLI::App& accept = commands.add_command(
+      "accept-loss", "Give up what the remaining disks of a replica set lack", accept_loss);
+  add_target_options(accept, commands.get_arguments().target);
+  commands.add_name(accept, "A shard, or 'config'");
+  commands.add_yes_flag(accept);
+}
+
+}  // namespace waybill::cli
