@@ -49,11 +49,13 @@ def remove_shard(cluster, client, name):
 
 def check_stream():
     failures = FailureRecorder()
-    with Cluster(shard_count=1, router_count=1, balancer_enabled="false") as cluster:
-        if "previous-router" in sys.argv:
-            router = cluster.get_node("router-0")
-            cluster.kill_node(router)
-            cluster.run("start-node", router["name"], binary=os.environ["WAYBILL_PREVIOUS"])
+    binary = os.environ["WAYBILL_PREVIOUS"] if "previous-router" in sys.argv else None
+    with Cluster(shard_count=1, router_count=1, binary=binary, balancer_enabled="false") as cluster:
+        cluster.binary = None
+        for node in cluster.list_nodes() if binary else []:
+            if node["role"] != "router":
+                cluster.kill_node(node)
+                cluster.start_node(node)
         client = cluster.connect(event_listeners=[failures])
         parcels = client.tracking.parcels
         client.admin.command("shardCollection", parcels.full_name, key={"_id": 1})

@@ -17,7 +17,7 @@ import sys
 import time
 
 from bson import Timestamp
-from deployment import Deployment
+from deployment import Deployment, UpgradedDeployment
 from harness import IS_CONTROL, run_case
 from pymongo.errors import OperationFailure
 from recovery_support import accept_lost_entries, restore_data, save_data
@@ -64,7 +64,7 @@ def copy_disks(deployment, parcels):
 
 
 def check_resume():
-    with Deployment() as deployment:
+    with UpgradedDeployment() if IS_MIXED else Deployment() as deployment:
         parcels = deployment.connect(timeoutMS=20000).test.parcels
         parcels.insert_one({"_id": "first"})
         others, survivor = copy_disks(deployment, parcels)

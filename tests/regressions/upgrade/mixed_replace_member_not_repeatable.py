@@ -4,12 +4,12 @@ completed fails when it is repeated. --control runs this release on every member
 
 import os
 
-from deployment import Deployment
+from deployment import UpgradedDeployment
 from harness import IS_CONTROL, WAYBILL, run_case, wait_until
 
 
 def check_repetition():
-    with Deployment() as deployment:
+    with UpgradedDeployment() as deployment:
         _, first, second = deployment.wait_for_members("shard0")
         deployment.binary = WAYBILL if IS_CONTROL else os.environ["WAYBILL_PREVIOUS"]
         successor = deployment.replace_member(first, "shard0-3")

@@ -14,7 +14,7 @@ import os
 import sys
 import time
 
-from deployment import Deployment
+from deployment import UpgradedDeployment
 from harness import IS_CONTROL, WAYBILL, run_case
 from pymongo.errors import OperationFailure
 
@@ -41,7 +41,7 @@ def restart_node(deployment, node, binary):
 
 def check_resume():
     previous_binary = os.environ["WAYBILL_PREVIOUS"]
-    with Deployment(shard_count=2, router_count=2) as deployment:
+    with UpgradedDeployment(shard_count=2, router_count=2) as deployment:
         restart_node(deployment, deployment.routers[1], previous_binary)
         clients = [deployment.connect(index, timeoutMS=20000) for index in range(2)]
         for name in deployment.shard_names:
