@@ -186,6 +186,21 @@ Decimal Decimal::raise_to_power(Decimal exponent) const {
   return result + Decimal(Parts{false, 0, -exponent_bias});
 }
 
+Decimal Decimal::apply_function(Function function) const {
+  constexpr std::array functions{bid128_exp,   bid128_log,   bid128_log10, bid128_sin,
+                                 bid128_cos,   bid128_tan,   bid128_asin,  bid128_acos,
+                                 bid128_atan,  bid128_sinh,  bid128_cosh,  bid128_tanh,
+                                 bid128_asinh, bid128_acosh, bid128_atanh};
+  static_assert(functions.size() == static_cast<std::size_t>(Function::atanh) + 1);
+  _IDEC_flags flags = 0;
+  return DecimalLibrary::wrap(functions[static_cast<std::size_t>(function)](
+      DecimalLibrary::unwrap(*this), BID_ROUNDING_TO_NEAREST, &flags));
+}
+
+Decimal Decimal::compute_angle(Decimal x) const {
+  return DecimalLibrary::apply_operation(bid128_atan2, *this, x);
+}
+
 Decimal Decimal::quantize(int exponent, Rounding rounding) const {
   _IDEC_flags flags = 0;
   const Decimal quantum(Parts{false, 1, exponent});

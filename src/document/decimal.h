@@ -19,6 +19,24 @@ class Decimal {
  public:
   enum class Rounding : std::uint8_t { ties_to_even = 0, down = 1, up = 2, toward_zero = 3 };
 
+  enum class Function : std::uint8_t {
+    exp,
+    log,
+    log10,
+    sin,
+    cos,
+    tan,
+    asin,
+    acos,
+    atan,
+    sinh,
+    cosh,
+    tanh,
+    asinh,
+    acosh,
+    atanh,
+  };
+
   // The finite value (-1)^is_negative * coefficient * 10^exponent.
   struct Parts {
     bool is_negative = false;
@@ -67,6 +85,10 @@ class Decimal {
   Decimal get_absolute() const { return Decimal(words_[0], words_[1] << 1 >> 1); }
   Decimal get_square_root() const;
   Decimal raise_to_power(Decimal exponent) const;
+  // Each Function is that of the same name in <cmath>.
+  Decimal apply_function(Function function) const;
+  // Returns atan2(*this, x).
+  Decimal compute_angle(Decimal x) const;
   // Rounds to a multiple of 10^exponent. Returns NaN if that needs more than 34 digits.
   Decimal quantize(int exponent, Rounding rounding) const;
 

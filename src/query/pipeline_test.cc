@@ -89,6 +89,18 @@ TEST(PipelineTest, IndexOfCodePointsAcceptsAMatchThatOnlyStartsWithinTheRange) {
             document::make_document("{'starts': 1, 'follows': -1, 'bytes': -1}"));
 }
 
+TEST(PipelineTest, LimitsTheWorkOfFindingAllMatches) {
+  const auto find_all = [](std::size_t byte_count) {
+    const Documents input{
+        document::Builder().append_string("text", std::string(byte_count, 'a')).finish()};
+    return run_stages(Json("[{'$project': {'n': {'$size': {'$regexFindAll': {'input': '$text', "
+                           "'regex': 'a'}}}}}]"),
+                      input);
+  };
+  EXPECT_EQ(find_all(50'000).value(), Documents{document::make_document("{'n': 50000}")});
+  EXPECT_EQ(find_all(mebibyte).error().code, ErrorCode::operation_failed);
+}
+
 TEST(PipelineTest, GroupsDoNotDependOnBatches) {
   check_plan(
       *split_pipeline(Json("[{'$group': {'_id': '$lane', 'least': {'$min': '$kg'}, 'sum': "

@@ -14,6 +14,8 @@ constexpr std::uint32_t max_heap_kibibytes = 16 * 1024;
 
 template <typename T, void (*free_object)(T*)>
 using Handle = std::unique_ptr<T, std::integral_constant<void (*)(T*), free_object>>;
+// Not part of a program, because it keeps the memory of a match: up to max_heap_kibibytes.
+using MatchData = Handle<pcre2_match_data, pcre2_match_data_free>;
 
 std::string get_error_text(int error_code) {
   std::array<PCRE2_UCHAR, 160> text{};
@@ -77,9 +79,12 @@ struct Regex::Program {
   Handle<pcre2_code, pcre2_code_free> code;
   Handle<pcre2_match_context, pcre2_match_context_free> match_context;
   MatchBudget budget;
+
+  Result<bool> run_match(std::string_view subject, std::size_t offset,
+                         pcre2_match_data& match_data);
 };
 
-Result<Regex> Regex::compile(std::string_view pattern, std::string_view options) {
+Result<Regex> Regex::compile(std::string_view pattern, std::string_view options, bool finds_all) {
   if (pattern.size() > max_regex_pattern_bytes || pattern.find('\0') != std::string_view::npos) {
     return make_error(ErrorCode::bad_value,
                       "a regular expression cannot contain a null byte or exceed {} bytes",
@@ -92,7 +97,8 @@ Result<Regex> Regex::compile(std::string_view pattern, std::string_view options)
   int error_code = 0;
   PCRE2_SIZE error_offset = 0;
   const std::string source = fmt::format(
-      "{}{}", has_only_unanchored_lookaheads(pattern, flags) ? R"((?<![^\n]))" : "", pattern);
+      "{}{}", !finds_all && has_only_unanchored_lookaheads(pattern, flags) ? R"((?<![^\n]))" : "",
+      pattern);
   program->code.reset(pcre2_compile(reinterpret_cast<PCRE2_SPTR>(source.c_str()), source.size(),
                                     flags, &error_code, &error_offset, nullptr));
   if (!program->code) {
@@ -105,22 +111,38 @@ Result<Regex> Regex::compile(std::string_view pattern, std::string_view options)
   return Regex(std::move(program));
 }
 
-Result<bool> Regex::matches(std::string_view subject) const {
-  const WorkBudget budget;
+Result<bool> Regex::Program::run_match(std::string_view subject, std::size_t offset,
+                                       pcre2_match_data& match_data) {
+  const WorkBudget work_budget;
   std::int64_t& remaining_steps = WorkBudget::get_remaining().regex_steps;
-  program_->budget = {.remaining_steps = remaining_steps};
-  // Not part of the program, because it keeps the memory of a match: up to max_heap_kibibytes.
-  const Handle<pcre2_match_data, pcre2_match_data_free> match_data(
-      pcre2_match_data_create(1, nullptr));
+  budget = {.remaining_steps = remaining_steps, .last_position = offset};
+  // Validating the rest of the subject for each match would take quadratic time.
   const int result =
-      pcre2_match(program_->code.get(), reinterpret_cast<PCRE2_SPTR>(subject.data()),
-                  subject.size(), 0, 0, match_data.get(), program_->match_context.get());
-  remaining_steps = program_->budget.remaining_steps;
+      pcre2_match(code.get(), reinterpret_cast<PCRE2_SPTR>(subject.data()), subject.size(), offset,
+                  offset > 0 ? PCRE2_NO_UTF_CHECK : 0, &match_data, match_context.get());
+  remaining_steps = budget.remaining_steps;
   if (result >= 0) return true;
   if (result >= PCRE2_ERROR_UTF8_ERR21) return false;
   return make_error(ErrorCode{51156},
                     "regular expression /{}/ exceeded its work limit on a string of {} bytes: {}",
-                    program_->pattern, subject.size(), get_error_text(result));
+                    pattern, subject.size(), get_error_text(result));
+}
+
+Result<bool> Regex::matches(std::string_view subject) const {
+  const MatchData match_data(pcre2_match_data_create(1, nullptr));
+  return program_->run_match(subject, 0, *match_data);
+}
+
+Result<Regex::Groups> Regex::find(std::string_view subject, std::size_t offset) const {
+  const MatchData match_data(pcre2_match_data_create_from_pattern(program_->code.get(), nullptr));
+  ASSIGN_OR_RETURN(const bool is_match, program_->run_match(subject, offset, *match_data));
+  Groups groups(is_match ? pcre2_get_ovector_count(match_data.get()) : 0);
+  const PCRE2_SIZE* bounds = pcre2_get_ovector_pointer(match_data.get());
+  for (std::optional<std::string_view>& group : groups) {
+    if (bounds[0] != PCRE2_UNSET) group = subject.substr(bounds[0], bounds[1] - bounds[0]);
+    bounds += 2;
+  }
+  return groups;
 }
 
 std::size_t Regex::get_memory_bytes() const {

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/result.h"
 
@@ -17,10 +18,17 @@ inline constexpr std::size_t max_regex_pattern_bytes = 32764;
 class Regex {
  public:
   // `options` holds letters of "imsux".
-  static Result<Regex> compile(std::string_view pattern, std::string_view options);
+  // With `finds_all`, `find` may be called with an offset.
+  static Result<Regex> compile(std::string_view pattern, std::string_view options,
+                               bool finds_all = false);
 
   // A subject that is not UTF-8 does not match. Fails if the work limit is exceeded.
   Result<bool> matches(std::string_view subject) const;
+  // The whole match, then each group, which is absent if it took no part. Empty without a match.
+  using Groups = std::vector<std::optional<std::string_view>>;
+  // Returns the first match from `offset` on. An offset other than 0 requires an earlier match in
+  // `subject`, and must not be inside a character.
+  Result<Groups> find(std::string_view subject, std::size_t offset = 0) const;
 
   std::size_t get_memory_bytes() const;
   std::string_view get_pattern() const;

@@ -13,8 +13,6 @@
 namespace waybill::query {
 namespace {
 
-Error make_state_error() { return make_error(ErrorCode::bad_value, "malformed accumulator state"); }
-
 template <Value (NumberSum::*get_total)() const>
 class TotalAccumulator final : public Accumulator {
  public:

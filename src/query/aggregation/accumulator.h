@@ -14,6 +14,10 @@ class Accumulator {
   virtual ~Accumulator() = default;
 
   virtual Status add_value(ValueView value) = 0;
+  // `value` is the operand's for `document`.
+  virtual Status add_document(DocumentView /*document*/, ValueView value) {
+    return add_value(value);
+  }
   // True if no further value can change the result, so that its operand is not evaluated.
   virtual bool is_saturated() const { return false; }
   virtual Value get_result() const = 0;
@@ -24,9 +28,13 @@ class Accumulator {
   virtual std::size_t get_memory_bytes() const = 0;
 };
 
+inline Error make_state_error() {
+  return make_error(ErrorCode::bad_value, "malformed accumulator state");
+}
+
 using AccumulatorFactory = std::unique_ptr<Accumulator> (*)();
 
-// Returns null if there is no accumulator called `name`.
+// Returns null if there is no accumulator called `name` that has a single operand.
 AccumulatorFactory find_accumulator(std::string_view name);
 
 }  // namespace waybill::query

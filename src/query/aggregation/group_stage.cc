@@ -4,17 +4,17 @@
 
 #include "document/builder.h"
 #include "document/key_encoding.h"
-#include "query/aggregation/accumulator.h"
+#include "query/aggregation/selection.h"
 #include "query/aggregation/stage.h"
 #include "query/expression/expression.h"
 
 namespace waybill::query {
 namespace {
 
-struct GroupField {
+struct GroupField : AccumulatorCall {
   std::string name;
-  AccumulatorFactory make_accumulator = nullptr;
-  Expression input;
+  // False if the result depends only on the number of documents.
+  bool reads_fields = true;
 };
 
 struct GroupSpecification {
@@ -37,7 +37,8 @@ class GroupStage final : public Stage {
     Value storage;
     ASSIGN_OR_RETURN(const ValueView key,
                      evaluate_expression(specification_.key, document, storage));
-    Group& group = find_group(replace_missing_key(key));
+    ASSIGN_OR_RETURN(Group* const found, find_group(replace_missing_key(key)));
+    Group& group = *found;
     // Each accumulator may copy a whole document, so the limit is checked between them.
     for (std::size_t index = 0;
          index < group.accumulators.size() && memory_bytes_ <= memory_limit_bytes_; ++index) {
@@ -47,7 +48,7 @@ class GroupStage final : public Stage {
       ASSIGN_OR_RETURN(const ValueView value, evaluate_expression(field.input, document, storage));
       memory_bytes_ -= accumulator.get_memory_bytes();
       RETURN_IF_ERROR(specification_.merges_states ? accumulator.merge_state(value)
-                                                   : accumulator.add_value(value));
+                                                   : accumulator.add_document(document, value));
       memory_bytes_ += accumulator.get_memory_bytes();
     }
     return memory_bytes_ <= memory_limit_bytes_ ? Status()
@@ -81,9 +82,7 @@ class GroupStage final : public Stage {
   bool is_saturated() const override { return false; }
   bool reads_fields() const override {
     return specification_.key.kind != Expression::Kind::constant ||
-           std::ranges::any_of(specification_.fields, [](const GroupField& field) {
-             return field.input.kind != Expression::Kind::constant;
-           });
+           std::ranges::any_of(specification_.fields, &GroupField::reads_fields);
   }
   std::size_t get_memory_bytes() const override { return memory_bytes_; }
 
@@ -100,19 +99,19 @@ class GroupStage final : public Stage {
     return is_replaced ? DocumentView(replacement).as_value() : key;
   }
 
-  Group& find_group(ValueView key) {
-    if (!groups_.empty() && groups_.back().key.view().is_identical(key)) return groups_.back();
+  Result<Group*> find_group(ValueView key) {
+    if (!groups_.empty() && groups_.back().key.view().is_identical(key)) return &groups_.back();
     encoded_key_.clear();
     document::append_key(encoded_key_, key);
     const auto [entry, is_new] = group_indexes_.try_emplace(encoded_key_, groups_.size());
-    if (!is_new) return groups_[entry->second];
+    if (!is_new) return &groups_[entry->second];
     Group& group = groups_.emplace_back(Group{Value(key)});
     memory_bytes_ += sizeof(Group) + sizeof(*entry) + encoded_key_.size() + key.payload().size();
     for (const GroupField& field : specification_.fields) {
-      memory_bytes_ +=
-          group.accumulators.emplace_back(field.make_accumulator())->get_memory_bytes();
+      ASSIGN_OR_RETURN(std::unique_ptr<Accumulator> accumulator, field.make_accumulator(key));
+      memory_bytes_ += group.accumulators.emplace_back(std::move(accumulator))->get_memory_bytes();
     }
-    return group;
+    return &group;
   }
 
   GroupSpecification specification_;
@@ -159,11 +158,15 @@ Result<GroupField> parse_group_field(const Field& field, const QueryContext& con
   if (operand.is_array()) {
     return make_error(ErrorCode{40237}, "The {} accumulator is a unary operator", accumulator_name);
   }
-  GroupField result{std::string(name), find_accumulator(accumulator_name)};
-  if (result.make_accumulator == nullptr) {
+  ASSIGN_OR_RETURN(std::optional<AccumulatorCall> selection,
+                   parse_selection(accumulator_name, operand, context));
+  if (selection) return GroupField{*std::move(selection), std::string(name)};
+  const AccumulatorFactory factory = find_accumulator(accumulator_name);
+  if (factory == nullptr) {
     return make_error(ErrorCode{15952}, "unknown or unsupported group operator '{}'",
                       accumulator_name);
   }
+  GroupField result{{[factory](ValueView) { return factory(); }}, std::string(name)};
   if (accumulator_name != "$count") {
     ASSIGN_OR_RETURN(result.input, parse_expression(operand, context));
   } else if (operand.is_identical(DocumentView().as_value())) {
@@ -171,6 +174,7 @@ Result<GroupField> parse_group_field(const Field& field, const QueryContext& con
   } else {
     return make_error(ErrorCode::type_mismatch, "$count takes no arguments, i.e. $count:{{}}");
   }
+  result.reads_fields = result.input.kind != Expression::Kind::constant;
   return result;
 }
 

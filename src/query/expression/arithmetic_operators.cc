@@ -2,6 +2,7 @@
 #include <cmath>
 
 #include "document/compare.h"
+#include "query/aggregation/accumulator.h"
 #include "query/arithmetic.h"
 #include "query/expression/operator.h"
 
@@ -254,6 +255,13 @@ Result<Value> compute_extreme(const Arguments& arguments) {
   return Value(extreme);
 }
 
+Result<Value> compute_deviation(const Arguments& arguments) {
+  const std::unique_ptr<Accumulator> deviation = find_accumulator(arguments.get_operator_name())();
+  // It ignores what is not a number, so it cannot fail.
+  visit_terms(arguments, [&](ValueView value) { std::ignore = deviation->add_value(value); });
+  return deviation->get_result();
+}
+
 constexpr auto operators = std::to_array<Operator>({
     define_operator("$add", compute_add, 0, Operator::any_count),
     define_operator("$subtract", compute_subtract, 2, 2),
@@ -270,6 +278,8 @@ constexpr auto operators = std::to_array<Operator>({
     define_operator("$pow", compute_power, 2, 2),
     define_operator("$sum", compute_total<&NumberSum::get_sum>, 0, Operator::any_count),
     define_operator("$avg", compute_total<&NumberSum::get_average>, 0, Operator::any_count),
+    define_operator("$stdDevPop", compute_deviation, 0, Operator::any_count),
+    define_operator("$stdDevSamp", compute_deviation, 0, Operator::any_count),
     define_operator("$min", compute_extreme<-1>, 0, Operator::any_count),
     define_operator("$max", compute_extreme<1>, 0, Operator::any_count),
 });

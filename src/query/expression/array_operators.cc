@@ -7,6 +7,7 @@
 #include "document/compare.h"
 #include "document/path.h"
 #include "query/arithmetic.h"
+#include "query/element_sort.h"
 #include "query/expression/operator.h"
 
 namespace waybill::query {
@@ -120,6 +121,68 @@ Result<Value> compute_reverse(const Arguments& arguments) {
   return build_array(std::vector(elements.rbegin(), elements.rend()));
 }
 
+// The arguments are input and sortBy.
+Result<Value> compute_sort(const Arguments& arguments) {
+  const ValueView sort = arguments[1];
+  if (!is_valid_element_sort(sort)) {
+    const int scalar_code = sort.is_number() ? 2942506 : 2942507;
+    return arguments.make_argument_error(sort.is_document() ? 2942505 : scalar_code,
+                                         "1, -1 or paths with those values as sortBy", sort);
+  }
+  if (arguments[0].is_nullish()) return Value::make_null();
+  if (!arguments[0].is_array())
+    return arguments.make_argument_error(2942504, "an array", arguments[0]);
+  std::vector<ValueView> elements = get_elements(arguments[0]);
+  sort_elements(sort, elements);
+  RETURN_IF_ERROR(WorkBudget::charge_match_steps(0));
+  return build_array(elements);
+}
+
+// The arguments are inputs, useLongestLength and defaults.
+Status check_zip_arguments(const Arguments& arguments) {
+  if (!arguments.is_array_literal(0))
+    return arguments.make_argument_error(34461, "an array of expressions as inputs", arguments[0]);
+  if (arguments.is_given(1) && !arguments[1].is_boolean())
+    return arguments.make_argument_error(34463, "a boolean useLongestLength", arguments[1]);
+  if (arguments.is_given(2) && !arguments.is_array_literal(2))
+    return arguments.make_argument_error(34462, "an array of expressions as defaults",
+                                         arguments[2]);
+  const DocumentView inputs = arguments[0].as_document();
+  if (inputs.empty()) return arguments.make_argument_error(34465, "an input", arguments[0]);
+  if (!arguments.is_given(2) || arguments[2].as_document().empty()) return {};
+  if (!arguments[1].is_truthy())
+    return arguments.make_argument_error(34466, "useLongestLength with defaults", arguments[1]);
+  if (arguments[2].as_document().count_fields() == inputs.count_fields()) return {};
+  return arguments.make_argument_error(34467, "one default for each input", arguments[2]);
+}
+
+Result<Value> compute_zip(const Arguments& arguments) {
+  RETURN_IF_ERROR(check_zip_arguments(arguments));
+  std::vector<std::vector<ValueView>> columns;
+  for (const auto& [index, input] : arguments[0].as_document()) {
+    if (input.is_nullish()) return Value::make_null();
+    if (!input.is_array()) return arguments.make_argument_error(34468, "arrays as inputs", input);
+    columns.push_back(get_elements(input));
+  }
+  std::vector<ValueView> defaults;
+  if (arguments.is_given(2)) defaults = get_elements(arguments[2]);
+  defaults.resize(columns.size());
+  const auto [shortest, longest] =
+      std::ranges::minmax_element(columns, {}, &std::vector<ValueView>::size);
+  const std::size_t row_count = (arguments[1].is_truthy() ? longest : shortest)->size();
+  document::Builder rows = document::Builder::make_array();
+  for (std::size_t row = 0; row < row_count; ++row) {
+    RETURN_IF_ERROR(WorkBudget::charge_match_steps(columns.size()));
+    rows.begin_array("");
+    for (std::size_t column = 0; column < columns.size(); ++column) {
+      RETURN_IF_ERROR(append_element(
+          rows, row < columns[column].size() ? columns[column][row] : defaults[column]));
+    }
+    rows.end_nested();
+  }
+  return finish_container(rows, BsonType::array);
+}
+
 Result<Value> compute_range(const Arguments& arguments) {
   ASSIGN_OR_RETURN(const std::int64_t start, get_int32_argument(arguments, 0, 34443));
   ASSIGN_OR_RETURN(const std::int64_t end, get_int32_argument(arguments, 1, 34445));
@@ -217,6 +280,11 @@ constexpr auto operators = std::to_array<Operator>({
     define_operator("$indexOfArray", compute_index_of, 2, 4),
     define_operator("$slice", compute_slice, 2, 3),
     define_operator("$reverseArray", compute_reverse, 1, 1),
+    define_named_operator("$sortArray", compute_sort,
+                          {{{"input", 2942502}, {"sortBy", 2942503, true}}}, 2942500, 2942501),
+    define_named_operator("$zip", compute_zip,
+                          {{{"inputs", 34465}, {"useLongestLength", 0, true}, {"defaults"}}}, 34460,
+                          34464),
     define_operator("$range", compute_range, 2, 3),
     define_operator("$allElementsTrue", compute_elements_true<true>, 1, 1),
     define_operator("$anyElementTrue", compute_elements_true<false>, 1, 1),

@@ -43,13 +43,6 @@ std::int64_t divide_down(std::int64_t dividend, std::int64_t divisor) {
   return dividend / divisor - (dividend % divisor < 0 ? 1 : 0);
 }
 
-Result<TimeZone> get_zone(const Arguments& arguments, std::size_t index) {
-  if (!arguments.is_given(index)) return TimeZone();
-  if (!arguments[index].is_string())
-    return arguments.make_argument_error(40517, "a string timezone", arguments[index]);
-  return parse_time_zone(arguments[index].as_string());
-}
-
 Result<TimeUnit> get_unit(const Arguments& arguments, ValueView name) {
   if (!name.is_string()) return arguments.make_argument_error(5439013, "a string as unit", name);
   if (const TimeUnit* unit = find_by_name(time_units, name.as_string())) return *unit;
@@ -238,7 +231,7 @@ constexpr Operator define_field_operator(std::string_view name) {
           .wrong_count_code = 40536};
 }
 
-constexpr std::array<Parameter, 5> add_parameters{
+constexpr Parameters add_parameters{
     {{"startDate", 5166402}, {"unit", 5166402}, {"amount", 5166402}, {"timezone"}}};
 
 constexpr auto operators = std::to_array<Operator>({
@@ -275,6 +268,13 @@ constexpr auto operators = std::to_array<Operator>({
 }  // namespace
 
 std::span<const Operator> get_date_operators() { return operators; }
+
+Result<TimeZone> get_zone(const Arguments& arguments, std::size_t index) {
+  if (!arguments.is_given(index)) return TimeZone();
+  if (!arguments[index].is_string())
+    return arguments.make_argument_error(40517, "a string timezone", arguments[index]);
+  return parse_time_zone(arguments[index].as_string());
+}
 
 Result<std::string> format_iso_date(std::int64_t unix_ms) {
   return LocalTime(unix_ms, TimeZone()).format_time(iso_format);

@@ -11,12 +11,6 @@ namespace {
 
 using Kind = Expression::Kind;
 
-const Operator* find_operator(std::string_view name) {
-  const std::span<const Operator> operators = list_operators();
-  const auto definition = std::ranges::lower_bound(operators, name, {}, &Operator::name);
-  return definition != operators.end() && definition->name == name ? &*definition : nullptr;
-}
-
 Expression make_constant(ValueView value) { return {.constant = Value(value)}; }
 
 bool is_constant(const Expression& expression) {
@@ -42,31 +36,6 @@ Status validate_variable_name(std::string_view name, bool allows_system_variable
   const bool is_letter = (allows_system_variable ? std::isalpha(first) : std::islower(first)) != 0;
   if ((is_letter || first >= 0x80) && std::ranges::all_of(name, is_name_byte)) return {};
   return make_error(ErrorCode::failed_to_parse, "'{}' is not a valid user variable name", name);
-}
-
-// Returns the named arguments of a call, in the order of the operator's parameters.
-Result<std::vector<ValueView>> match_parameters(const Operator& definition, ValueView operand) {
-  if (!operand.is_document()) {
-    return make_error(ErrorCode{definition.not_document_code},
-                      "{} requires a document of named arguments", definition.name);
-  }
-  const auto& parameters = definition.parameters;
-  const auto end = std::ranges::find(parameters, "", &Parameter::name);
-  std::vector<ValueView> values(static_cast<std::size_t>(end - parameters.begin()));
-  for (const auto& [name, value] : operand.as_document()) {
-    const auto parameter = std::ranges::find(parameters.begin(), end, name, &Parameter::name);
-    if (parameter == end) {
-      return make_error(ErrorCode{definition.unknown_parameter_code},
-                        "Unrecognized parameter to {}: {}", definition.name, name);
-    }
-    values[static_cast<std::size_t>(parameter - parameters.begin())] = value;
-  }
-  for (std::size_t index = 0; index < values.size(); ++index) {
-    if (!values[index].is_missing() || parameters[index].missing_code == 0) continue;
-    return make_error(ErrorCode{parameters[index].missing_code}, "Missing '{}' parameter to {}",
-                      parameters[index].name, definition.name);
-  }
-  return values;
 }
 
 Result<std::vector<ValueView>> get_argument_values(const Operator& definition, ValueView operand) {
@@ -215,7 +184,12 @@ class ExpressionParser {
 
   Status parse_children(Expression& call, std::span<const ValueView> values) {
     for (const ValueView value : values) {
-      ASSIGN_OR_RETURN(call.children.emplace_back(), parse(value));
+      const Parameters& parameters = call.definition->parameters;
+      const std::size_t index = call.children.size();
+      const bool is_literal =
+          index < parameters.size() && parameters[index].is_literal && !value.is_missing();
+      ASSIGN_OR_RETURN(call.children.emplace_back(),
+                       is_literal ? make_constant(value) : parse(value));
     }
     return {};
   }
@@ -283,13 +257,44 @@ std::span<const Operator> list_operators() {
     for (const std::span<const Operator> group :
          {get_control_operators(), get_arithmetic_operators(), get_array_operators(),
           get_string_operators(), get_date_operators(), get_conversion_operators(),
-          get_object_operators()}) {
+          get_object_operators(), get_date_part_operators(), get_mathematical_operators(),
+          get_regex_operators(), get_selection_operators()}) {
       all.insert(all.end(), group.begin(), group.end());
     }
     std::ranges::sort(all, {}, &Operator::name);
     return all;
   }();
   return operators;
+}
+
+const Operator* find_operator(std::string_view name) {
+  const std::span<const Operator> operators = list_operators();
+  const auto definition = std::ranges::lower_bound(operators, name, {}, &Operator::name);
+  return definition != operators.end() && definition->name == name ? &*definition : nullptr;
+}
+
+Result<std::vector<ValueView>> match_parameters(const Operator& definition, ValueView operand) {
+  if (!operand.is_document()) {
+    return make_error(ErrorCode{definition.not_document_code},
+                      "{} requires a document of named arguments", definition.name);
+  }
+  const auto& parameters = definition.parameters;
+  const auto end = std::ranges::find(parameters, "", &Parameter::name);
+  std::vector<ValueView> values(static_cast<std::size_t>(end - parameters.begin()));
+  for (const auto& [name, value] : operand.as_document()) {
+    const auto parameter = std::ranges::find(parameters.begin(), end, name, &Parameter::name);
+    if (parameter == end) {
+      return make_error(ErrorCode{definition.unknown_parameter_code},
+                        "Unrecognized parameter to {}: {}", definition.name, name);
+    }
+    values[static_cast<std::size_t>(parameter - parameters.begin())] = value;
+  }
+  for (std::size_t index = 0; index < values.size(); ++index) {
+    if (!values[index].is_missing() || parameters[index].missing_code == 0) continue;
+    return make_error(ErrorCode{parameters[index].missing_code}, "Missing '{}' parameter to {}",
+                      parameters[index].name, definition.name);
+  }
+  return values;
 }
 
 Result<Expression> parse_expression(ValueView specification, const QueryContext& context) {

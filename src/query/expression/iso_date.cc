@@ -17,7 +17,7 @@ class IsoDateParser {
  public:
   explicit IsoDateParser(std::string_view text) : text_(text) {}
 
-  std::optional<std::int64_t> parse() {
+  std::optional<StatedTime> parse() {
     const absl::CivilDay day = read_day();
     std::int64_t unix_seconds = absl::CivilSecond(day) - absl::CivilSecond(1970);
     const bool has_space = skip_spaces();
@@ -29,11 +29,12 @@ class IsoDateParser {
       time_us = read_time_us();
     }
     skip_spaces();
+    const bool has_offset = !text_.empty();
     unix_seconds -= read_offset_seconds();
     if (!is_valid_ || !text_.empty()) return std::nullopt;
     // As in MongoDB, microseconds round toward 1970.
     const std::int64_t unix_ms = unix_seconds * ms_per_second + time_us / us_per_ms;
-    return unix_ms + (unix_ms < 0 && time_us % us_per_ms != 0 ? 1 : 0);
+    return StatedTime{unix_ms + (unix_ms < 0 && time_us % us_per_ms != 0 ? 1 : 0), has_offset};
   }
 
  private:
@@ -89,10 +90,7 @@ class IsoDateParser {
     const int week = read_number(2, 1, 53);
     const bool has_day = is_extended ? consume_any("-") : count_digits() > 0;
     const int weekday = has_day ? read_number(1, 0, 7) : 1;
-    // The first week of a year holds 4 January.
-    const absl::CivilDay first_monday =
-        absl::PrevWeekday(absl::CivilDay(year, 1, 5), absl::Weekday::monday);
-    return first_monday + ((week - 1) * 7 + weekday - 1);
+    return get_week_date(year, week, weekday);
   }
 
   std::int64_t read_time_us() {
@@ -130,6 +128,18 @@ class IsoDateParser {
 }  // namespace
 
 std::optional<std::int64_t> parse_iso_date(std::string_view text) {
+  const std::optional<StatedTime> time = parse_iso_time(text);
+  return time ? std::optional(time->unix_ms) : std::nullopt;
+}
+
+absl::CivilDay get_week_date(std::int64_t year, std::int64_t week, std::int64_t weekday) {
+  // The first week of a year holds 4 January.
+  const absl::CivilDay first_monday =
+      absl::PrevWeekday(absl::CivilDay(year, 1, 5), absl::Weekday::monday);
+  return first_monday + ((week - 1) * 7 + weekday - 1);
+}
+
+std::optional<StatedTime> parse_iso_time(std::string_view text) {
   const absl::string_view stripped = absl::StripAsciiWhitespace({text.data(), text.size()});
   return IsoDateParser({stripped.data(), stripped.size()}).parse();
 }

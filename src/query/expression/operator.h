@@ -7,9 +7,11 @@
 #include <array>
 #include <limits>
 #include <span>
+#include <vector>
 
 #include "document/builder.h"
 #include "query/expression/expression.h"
+#include "query/expression/local_time.h"
 #include "query/work_budget.h"
 
 namespace waybill::query {
@@ -48,6 +50,11 @@ class Arguments {
   bool is_constant(std::size_t index) const {
     return call_.children[index].kind == Expression::Kind::constant;
   }
+  // True if the argument was written as an array, and not as an expression that yields one.
+  bool is_array_literal(std::size_t index) const {
+    return values_[index].is_array() &&
+           (is_constant(index) || call_.children[index].kind == Expression::Kind::array);
+  }
   // True if a given argument is null, undefined or missing.
   bool has_nullish() const;
 
@@ -63,7 +70,10 @@ struct Parameter {
   std::string_view name;
   // The error code if the argument is absent, or zero if it is optional.
   int missing_code = 0;
+  // The argument is a value, and not an expression.
+  bool is_literal = false;
 };
+using Parameters = std::array<Parameter, 11>;
 
 struct Operator {
   static constexpr std::size_t any_count = std::numeric_limits<std::size_t>::max();
@@ -76,7 +86,7 @@ struct Operator {
   std::size_t min_count = 0;
   std::size_t max_count = 0;
   // For a document of named arguments, with the codes for a non-document and an unknown name.
-  std::array<Parameter, 5> parameters{};
+  Parameters parameters{};
   int not_document_code = 0;
   int unknown_parameter_code = 0;
   // For a number of arguments outside [min_count, max_count]. Zero: the usual code.
@@ -89,20 +99,28 @@ constexpr Operator define_operator(std::string_view name, decltype(Operator::com
 }
 
 constexpr Operator define_named_operator(std::string_view name, decltype(Operator::compute) compute,
-                                         std::array<Parameter, 5> parameters, int not_document_code,
+                                         Parameters parameters, int not_document_code,
                                          int unknown_parameter_code) {
   return {name, compute, nullptr, 0, 0, parameters, not_document_code, unknown_parameter_code};
 }
 
 // Returns every operator, in the order of their names.
 std::span<const Operator> list_operators();
+// Returns null for an unknown name.
+const Operator* find_operator(std::string_view name);
+// Returns the named arguments of a call, in the order of the operator's parameters.
+Result<std::vector<ValueView>> match_parameters(const Operator& definition, ValueView operand);
 
 std::span<const Operator> get_arithmetic_operators();
 std::span<const Operator> get_array_operators();
 std::span<const Operator> get_control_operators();
 std::span<const Operator> get_conversion_operators();
 std::span<const Operator> get_date_operators();
+std::span<const Operator> get_date_part_operators();
+std::span<const Operator> get_mathematical_operators();
 std::span<const Operator> get_object_operators();
+std::span<const Operator> get_regex_operators();
+std::span<const Operator> get_selection_operators();
 std::span<const Operator> get_string_operators();
 
 // Fails if a value of `byte_count` bytes is larger than max_value_bytes.
@@ -123,6 +141,8 @@ Result<Value> merge_documents(std::span<const ValueView> documents);
 Result<std::string> coerce_to_string(ValueView value);
 // Returns the Unix milliseconds of a date, a timestamp or an ObjectId.
 Result<std::int64_t> coerce_to_date(ValueView value);
+// Returns the zone that the argument at `index` names, or UTC if it is not given.
+Result<TimeZone> get_zone(const Arguments& arguments, std::size_t index);
 // Formats as 2024-01-31T12:00:00.000Z.
 Result<std::string> format_iso_date(std::int64_t unix_ms);
 

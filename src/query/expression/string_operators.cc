@@ -4,15 +4,13 @@
 #include <set>
 
 #include "query/arithmetic.h"
+#include "query/expression/code_points.h"
 #include "query/expression/operator.h"
-#include "query/regex.h"
 
 namespace waybill::query {
 namespace {
 
 constexpr std::size_t not_found = std::string_view::npos;
-
-bool is_continuation_byte(char byte) { return (byte & 0xC0) == 0x80; }
 
 // Returns the byte offset of the code point at `index`, or the size of `text`.
 std::size_t find_code_point(std::string_view text, std::size_t index) {
@@ -20,11 +18,6 @@ std::size_t find_code_point(std::string_view text, std::size_t index) {
     if (!is_continuation_byte(text[offset]) && index-- == 0) return offset;
   }
   return text.size();
-}
-
-std::int32_t count_code_points(std::string_view text) {
-  return static_cast<std::int32_t>(std::ssize(text) -
-                                   std::ranges::count_if(text, is_continuation_byte));
 }
 
 // Runs in linear time, unlike std::string_view::find.
@@ -216,42 +209,16 @@ Result<Value> compute_replace(const Arguments& arguments) {
   return Value::make_string(result.append(text.substr(copied_size)));
 }
 
-Result<Value> compute_regex_match(const Arguments& arguments) {
-  const ValueView input = arguments[0];
-  const ValueView regex = arguments[1];
-  const ValueView options = arguments[2];
-  const bool is_literal = regex.type() == BsonType::regex;
-  if (!is_literal && !regex.is_string() && !regex.is_nullish()) {
-    return arguments.make_argument_error(51105, "a string or a regex as regex", regex);
-  }
-  if (!options.is_string() && !options.is_nullish())
-    return arguments.make_argument_error(51106, "string options", options);
-  std::string_view letters = is_literal ? regex.get_regex_options() : "";
-  if (options.is_string()) {
-    if (!letters.empty())
-      return arguments.make_argument_error(51107, "options in only one place", options);
-    letters = options.as_string();
-  }
-  if (!input.is_string() && !input.is_nullish())
-    return arguments.make_argument_error(51104, "a string", input);
-  if (regex.is_nullish()) return Value::make_boolean(false);
-  const std::string_view pattern = is_literal ? regex.get_regex_pattern() : regex.as_string();
-  if (pattern.find('\0') != not_found)
-    return arguments.make_argument_error(51109, "a regex without null bytes", regex);
-  if (letters.find('\0') != not_found)
-    return arguments.make_argument_error(51110, "options without null bytes", options);
-  Result<Regex> compiled = Regex::compile(pattern, letters);
-  if (!compiled.ok()) {
-    if (compiled.error().code == ErrorCode{51091}) compiled.error().code = ErrorCode{51111};
-    return std::move(compiled).error();
-  }
-  if (input.is_nullish()) return Value::make_boolean(false);
-  ASSIGN_OR_RETURN(const bool is_match, compiled->matches(input.as_string()));
-  return Value::make_boolean(is_match);
+Result<Value> compute_binary_size(const Arguments& arguments) {
+  const ValueView value = arguments[0];
+  if (value.is_nullish()) return Value::make_null();
+  if (value.is_string()) return Value::make_integer(std::ssize(value.as_string()));
+  if (value.type() == BsonType::binary) return Value::make_integer(std::ssize(value.as_binary()));
+  return arguments.make_argument_error(51276, "a string or binary data", value);
 }
 
-constexpr std::array<Parameter, 5> trim_parameters{{{"input", 50695}, {"chars"}}};
-constexpr std::array<Parameter, 5> replace_parameters{
+constexpr Parameters trim_parameters{{{"input", 50695}, {"chars"}}};
+constexpr Parameters replace_parameters{
     {{"input", 51749}, {"find", 51748}, {"replacement", 51747}}};
 
 constexpr auto operators = std::to_array<Operator>({
@@ -261,6 +228,7 @@ constexpr auto operators = std::to_array<Operator>({
     define_operator("$strcasecmp", compute_caseless_order, 2, 2),
     define_operator("$strLenBytes", compute_length<true>, 1, 1),
     define_operator("$strLenCP", compute_length<false>, 1, 1),
+    define_operator("$binarySize", compute_binary_size, 1, 1),
     define_operator("$substr", compute_byte_substring, 3, 3),
     define_operator("$substrBytes", compute_byte_substring, 3, 3),
     define_operator("$substrCP", compute_code_point_substring, 3, 3),
@@ -272,8 +240,6 @@ constexpr auto operators = std::to_array<Operator>({
     define_named_operator("$rtrim", compute_trim<false, true>, trim_parameters, 50696, 50694),
     define_named_operator("$replaceOne", compute_replace<false>, replace_parameters, 51751, 51750),
     define_named_operator("$replaceAll", compute_replace<true>, replace_parameters, 51751, 51750),
-    define_named_operator("$regexMatch", compute_regex_match,
-                          {{{"input", 31022}, {"regex", 31023}, {"options"}}}, 51103, 31024),
 });
 
 }  // namespace

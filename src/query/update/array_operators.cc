@@ -1,8 +1,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
-#include <numeric>
-#include <ranges>
+#include <cmath>
 #include <set>
 #include <span>
 #include <vector>
@@ -10,6 +9,7 @@
 #include "document/compare.h"
 #include "document/json.h"
 #include "document/path.h"
+#include "query/element_sort.h"
 #include "query/update/update_operators.h"
 #include "query/work_budget.h"
 
@@ -47,19 +47,6 @@ PushClauses get_push_clauses(ValueView operand) {
   return clauses.each.is_missing() ? PushClauses() : clauses;
 }
 
-bool is_direction(ValueView value) { return value.is_number() && std::abs(value.to_double()) == 1; }
-
-bool is_valid_push_sort(ValueView sort) {
-  if (!sort.is_document()) return sort.is_missing() || is_direction(sort);
-  for (const auto& [path, direction] : sort.as_document()) {
-    if (!is_direction(direction) || path.empty() || path.starts_with('.') || path.ends_with('.') ||
-        path.find("..") != std::string_view::npos) {
-      return false;
-    }
-  }
-  return !sort.as_document().empty();
-}
-
 Status check_push_operand(ValueView operand) {
   const PushClauses clauses = get_push_clauses(operand);
   if (clauses.each.is_missing()) return {};
@@ -75,7 +62,7 @@ Status check_push_operand(ValueView operand) {
     return make_error(ErrorCode::bad_value, "$slice and $position must be integers, not {}",
                       document::format_value(integer));
   }
-  if (is_valid_push_sort(clauses.sort)) return {};
+  if (clauses.sort.is_missing() || is_valid_element_sort(clauses.sort)) return {};
   return make_error(
       ErrorCode::bad_value,
       "The $sort is invalid: use 1/-1 to sort the whole element, or {{field:1/-1}} to "
@@ -115,58 +102,6 @@ Status prepare_pull(UpdateNode& leaf) {
 void append_elements(Elements& elements, ValueView array) {
   if (array.is_missing()) return;
   for (const Field& element : array.as_document()) elements.push_back(element.value);
-}
-
-ValueView get_sort_value(ValueView element, std::string_view path) {
-  constexpr std::int64_t steps_per_value = 3;
-  WorkBudget::get_remaining().match_steps -= steps_per_value;
-  ValueView value = element.is_document() ? element : ValueView();
-  for (std::optional<std::string_view> remaining = path; remaining;) {
-    if (!value.is_container()) return document::null_value;
-    const auto [child, tail] = WorkBudget::find_first_component(value.as_document(), *remaining);
-    value = child;
-    remaining = tail;
-  }
-  return value.is_missing() ? document::null_value : value;
-}
-
-int compare_for_push_sort(ValueView sort, ValueView left, ValueView right) {
-  const auto apply_direction = [](ValueView direction, int order) {
-    return direction.to_double() < 0 ? -order : order;
-  };
-  if (!sort.is_document()) return apply_direction(sort, document::compare_values(left, right));
-  for (const Field& field : sort.as_document()) {
-    // The iterator has searched for the end of the name.
-    std::int64_t& remaining_steps = WorkBudget::get_remaining().match_steps;
-    remaining_steps -= static_cast<std::int64_t>(field.name.size() / WorkBudget::bytes_per_step);
-    if (remaining_steps < 0) break;
-    if (const int order = document::compare_values(get_sort_value(left, field.name),
-                                                   get_sort_value(right, field.name))) {
-      return apply_direction(field.value, order);
-    }
-  }
-  return 0;
-}
-
-// MongoDB leaves equal elements in the order that std::sort gives them. That needs several times as
-// many comparisons on a nearly sorted array, so it compares ranks, which a merge sort computes.
-void sort_elements(ValueView sort, Elements& elements) {
-  const auto precedes = [&](std::size_t left, std::size_t right) {
-    // Past the limit all elements are equal, which ends the sort soon, and the update fails.
-    return --WorkBudget::get_remaining().match_steps >= 0 &&
-           compare_for_push_sort(sort, elements[left], elements[right]) < 0;
-  };
-  std::vector<std::size_t> order(elements.size());
-  std::iota(order.begin(), order.end(), 0);
-  std::ranges::stable_sort(order, precedes);
-  std::vector<std::pair<std::size_t, ValueView>> ranked(elements.size());
-  for (std::size_t index = 0, rank = 0; index < order.size(); ++index) {
-    if (index > 0 && precedes(order[index - 1], order[index])) ++rank;
-    ranked[order[index]] = {rank, elements[order[index]]};
-  }
-  if (WorkBudget::get_remaining().match_steps < 0) return;
-  std::ranges::sort(ranked, {}, &std::pair<std::size_t, ValueView>::first);
-  std::ranges::copy(std::views::values(ranked), elements.begin());
 }
 
 void apply_push(ValueView operand, Elements& elements) {
@@ -238,7 +173,7 @@ Status prepare_array_operator(UpdateNode& leaf) {
     case UpdateKind::pull:
       return prepare_pull(leaf);
     case UpdateKind::pop:
-      if (is_direction(leaf.operand)) return {};
+      if (leaf.operand.is_number() && std::abs(leaf.operand.to_double()) == 1) return {};
       return make_error(ErrorCode::failed_to_parse, "$pop expects 1 or -1, found: {}",
                         document::format_value(leaf.operand));
     case UpdateKind::pull_all:
