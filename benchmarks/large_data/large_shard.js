@@ -30,6 +30,7 @@ export const longTimeoutMs = 3_600_000;
 /**
  * @typedef {object} LargeShardOptions
  * @property {string} directory
+ * @property {string} [binary]
  * @property {number} basePort
  * @property {number} memoryBytes The limit of each member whose files are not on tmpfs.
  * @property {string[]} memberDirectories Replace the data directories of the first members.
@@ -44,7 +45,7 @@ export class LargeShard extends Cluster {
 
   /** @param {LargeShardOptions} shardOptions */
   constructor(shardOptions) {
-    super({ shards: 1, routers: 1, settings: shardOptions.settings });
+    super({ shards: 1, routers: 1, settings: shardOptions.settings, binary: shardOptions.binary });
     this.shardOptions = shardOptions;
     this.directory = shardOptions.directory;
     this.basePort = shardOptions.basePort;
@@ -105,7 +106,7 @@ export class LargeShard extends Cluster {
       const text = await readFile(settingsPath, 'utf8');
       await writeFile(settingsPath, `${text.replace(/^cache_bytes = .*$/m, '')}\n${line}\n`);
     }
-    const command = [waybillBinary, 'shard', '--settings', settingsPath];
+    const command = [this.options.binary ?? waybillBinary, 'shard', '--settings', settingsPath];
     const [program, ...argumentList] = group?.wrapCommand(command) ?? command;
     const log = await open(path.join(this.directory, 'logs', `${name}.log`), 'a');
     const env = { ...process.env, ...memberEnvironment };

@@ -60,6 +60,16 @@ TEST_F(ChecksTest, ShipmentsHaveTheRequestedSize) {
   }
 }
 
+TEST_F(ChecksTest, AShipmentMayBeMissingOnlyOnceItHasExpired) {
+  bool has_expired = false;
+  WriteHistory expiring(10, [&](std::uint64_t /*index*/) { return has_expired; });
+  expiring.set_presence(number, Presence::present);
+  const Expectation expectation = expiring.get_expectation(number);
+  EXPECT_FALSE(expiring.check_not_found(expectation).ok());
+  has_expired = true;
+  EXPECT_TRUE(expiring.check_not_found(expectation).ok());
+}
+
 TEST_F(ChecksTest, KeysDecodeToTheirNumber) {
   const std::string bytes = encode_shipment(apply_scans({}));
   const auto position = ShipmentCodec::parse_key(DocumentView(bytes).get("_id"));

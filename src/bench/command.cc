@@ -48,6 +48,10 @@ void add_data_options(OptionGroup group, Options& options) {
   group.add_flag("--hashed", options.has_hashed_key, "Shard by the hash of the key");
   group.add_flag("--increasing", options.has_increasing_keys,
                  "Give new shipments increasing keys instead of scattered ones");
+  group.add_number("--expiry-rate", options.expiry_rate, 0, 1e8,
+                   "Shipments per second that expire, oldest first, by their field expires_at");
+  group.add_option("--expiry-start-unix-ms", options.expiry_start_unix_ms,
+                   "The expires_at of the oldest shipment");
   group.add_number("--ranges", options.range_count, 0, 10'000'000,
                    "Ranges to split into; 0 leaves the collection unsharded");
   group.add_flag("--skip-spread", options.skips_spread, "Leave all ranges on one shard");

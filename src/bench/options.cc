@@ -58,6 +58,10 @@ Status validate_options(const Options& options) {
                       "--hot-key-share {} plus --hot-interval-share {} exceeds 1",
                       options.hot_key_share, options.hot_interval_share);
   }
+  if ((options.expiry_rate > 0) != (options.expiry_start_unix_ms > 0)) {
+    return make_error(ErrorCode::bad_value,
+                      "--expiry-rate and --expiry-start-unix-ms require each other");
+  }
   if (options.range_count == 0 && options.move_interval_ms > 0) {
     return make_error(ErrorCode::bad_value, "--move-interval-ms requires --ranges above 0");
   }

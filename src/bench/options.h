@@ -55,6 +55,8 @@ struct Options {
   std::string shard_key = "_id";
   bool has_hashed_key = false;
   bool has_increasing_keys = false;
+  std::int64_t expiry_start_unix_ms = 0;
+  double expiry_rate = 0;
   std::size_t range_count = 48;
   bool skips_spread = false;
   bool is_setup_only = false;
@@ -96,6 +98,11 @@ struct Options {
   // index, so it knows every write to them. It addresses them by consecutive indexes.
   std::uint64_t get_shipment_number(std::uint64_t index) const {
     return index * generator_count + generator_index;
+  }
+  // Requires an expiry_rate above zero.
+  std::int64_t get_expiry_unix_ms(std::uint64_t number) const {
+    return expiry_start_unix_ms +
+           static_cast<std::int64_t>(1000 * static_cast<double>(number) / expiry_rate);
   }
   // Returns how many of the document_count initial shipments belong to this generator.
   std::uint64_t get_loaded_count() const {

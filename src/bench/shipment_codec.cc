@@ -169,6 +169,8 @@ void ShipmentCodec::append_shipment(std::string& buffer, std::uint64_t number,
     builder.append_string(options_.shard_key, get_key(number).get_text());
   }
   if (options_.document_bytes >= min_detailed_bytes) append_details(builder, number);
+  if (options_.expiry_rate > 0)
+    builder.append_date("expires_at", options_.get_expiry_unix_ms(number));
   builder.append_string("notes", get_text(combine_bits(number, options_.seed), notes_bytes_))
       .append_int32("scan_count", static_cast<std::int32_t>(state.count))
       .append_int64("scan_checksum", state.checksum)

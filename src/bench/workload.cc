@@ -1,12 +1,21 @@
 #include "bench/workload.h"
 
 #include <algorithm>
+#include <chrono>
 #include <cstdio>
 
 namespace waybill::bench {
 namespace {
 
 constexpr std::uint64_t max_printed_count = 10;
+
+bool may_have_expired(const Options& options, std::uint64_t index) {
+  // The server's clock may be this far ahead of the generator's.
+  constexpr auto max_clock_difference = 2s;
+  if (options.expiry_rate == 0) return false;
+  const auto expiry_time = options.get_expiry_unix_ms(options.get_shipment_number(index)) * 1ms;
+  return expiry_time < std::chrono::system_clock::now().time_since_epoch() + max_clock_difference;
+}
 
 std::size_t find_range(const Layout& layout, std::uint64_t position) {
   const auto next = std::ranges::upper_bound(layout.ranges, position, {}, &Range::first_position);
@@ -21,7 +30,8 @@ Workload::Workload(const Options& options, Uri uri, const Mix& mix)
       operations(mix.begin(), mix.end()),
       codec(options),
       keys(options, codec),
-      history(options.get_loaded_count()) {
+      history(options.get_loaded_count(),
+              [&options](std::uint64_t index) { return may_have_expired(options, index); }) {
   if (mix[static_cast<std::size_t>(Operation::range_scan)] > 0) {
     indexes_in_key_order = sort_indexes_by_key(options, codec, options.get_loaded_count());
   }

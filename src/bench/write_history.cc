@@ -43,8 +43,11 @@ bool has_subset(std::span<const std::int64_t> tokens, std::size_t size, std::int
 
 }  // namespace
 
-WriteHistory::WriteHistory(std::uint64_t loaded_count)
-    : index_count_(loaded_count), block_pointers_(max_block_count) {}
+WriteHistory::WriteHistory(std::uint64_t loaded_count,
+                           std::function<bool(std::uint64_t)> may_have_expired)
+    : may_have_expired_(std::move(may_have_expired)),
+      index_count_(loaded_count),
+      block_pointers_(max_block_count) {}
 
 WriteHistory::Record& WriteHistory::get_record(std::uint64_t index) {
   CHECK(index / records_per_block < max_block_count, "shipment index={} is too large", index);
@@ -54,6 +57,13 @@ WriteHistory::Record& WriteHistory::get_record(std::uint64_t index) {
     if (pointer.load() == nullptr) pointer = blocks_.emplace_back(std::make_unique<Block>()).get();
   }
   return (*pointer.load())[index % records_per_block];
+}
+
+Presence WriteHistory::get_presence(std::uint64_t index) {
+  const Presence presence = get_record(index).presence;
+  const bool is_expiring =
+      presence == Presence::present && may_have_expired_ && may_have_expired_(index);
+  return is_expiring ? Presence::deleting : presence;
 }
 
 void WriteHistory::import_state(std::uint64_t index, const ScanState& state) {
@@ -81,8 +91,7 @@ void WriteHistory::record_unknown_scan(std::uint64_t index, std::int64_t token) 
 }
 
 Expectation WriteHistory::get_expectation(std::uint64_t index) {
-  const Record& record = get_record(index);
-  return {index, record.min_scan_count.load(), record.presence.load()};
+  return {index, get_record(index).min_scan_count.load(), get_presence(index)};
 }
 
 Status WriteHistory::check_found(const Expectation& expectation, const ScanState& state) {

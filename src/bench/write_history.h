@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -24,13 +25,15 @@ struct Expectation {
 // What one generator has sent and had acknowledged, per shipment index. Thread-safe.
 class WriteHistory {
  public:
-  explicit WriteHistory(std::uint64_t loaded_count);
+  // `may_have_expired` takes an index. Such a shipment counts as `deleting`.
+  explicit WriteHistory(std::uint64_t loaded_count,
+                        std::function<bool(std::uint64_t)> may_have_expired = {});
 
   // Returns the first of `count` unused indexes.
   std::uint64_t allocate_indexes(std::uint64_t count) { return index_count_.fetch_add(count); }
   std::uint64_t get_index_count() const { return index_count_.load(); }
 
-  Presence get_presence(std::uint64_t index) { return get_record(index).presence.load(); }
+  Presence get_presence(std::uint64_t index);
   void set_presence(std::uint64_t index, Presence presence) {
     get_record(index).presence.store(presence);
   }
@@ -71,6 +74,7 @@ class WriteHistory {
 
   Record& get_record(std::uint64_t index);
 
+  std::function<bool(std::uint64_t)> may_have_expired_;
   std::atomic<std::uint64_t> index_count_;
   std::vector<std::atomic<Block*>> block_pointers_;
   // Guards the two members below.
