@@ -33,7 +33,8 @@ set -euo pipefail
 read -ra member_hosts <<<"${MEMBER_HOSTS:?}"
 read -ra router_hosts <<<"${ROUTER_HOSTS:?}"
 read -ra generator_hosts <<<"${GENERATOR_HOSTS:?}"
-read -ra node_flags <<<"${NODE_FLAGS:-}"
+# A later flag overrides the small log window.
+read -ra node_flags <<<"--set log_window_bytes=256MiB ${NODE_FLAGS:-}"
 script_directory=$(dirname "$0")
 host=${HOST:-$(hostname)}
 waybill=${WAYBILL:-build/release/waybill}

@@ -82,6 +82,8 @@ The files describe the code at the time of the decision. [bugs/](bugs) has one w
 - [A consistent cut without stopping migrations](backup.md)
 - [The record of changes](change_log.md)
 - [The cost of a change stream and of the archive](change_stream_cost.md)
+- [History by time](log_retention.md)
+- [Gaps and closed times as log entries](history_gaps.md)
 
 ## Tests and build
 

@@ -132,6 +132,13 @@ groups:
         annotations:
           summary: 'The disk of {{ $labels.instance }} will be full within a day.'
 
+      - alert: WaybillHistoryShort
+        expr: waybill_log_window_seconds < waybill_log_retention_seconds / 2 and increase(waybill_log_early_trims_total[15m]) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: 'The log of {{ $labels.instance }} holds less than half of log_retention_ms, so streams and the archiver survive only short outages; raise log_window_bytes or enlarge the disk.'
+
       - alert: WaybillCompactionBehind
         expr: waybill_storage_pending_compaction_bytes > 1e9 and deriv(waybill_storage_pending_compaction_bytes[1h]) > 0
         for: 1h

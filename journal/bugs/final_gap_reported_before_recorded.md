@@ -1,4 +1,4 @@
-# The archiver reports a removed shard as finished before it has recorded that (open)
+# The archiver reports a removed shard as finished before it has recorded that
 
 **Found by** a tester of the recent fixes (a model).
 
@@ -7,6 +7,6 @@ killed just then needed the removed shard again after its restart.
 
 **Cause:** The metric changes before the archive lists the shard as finished.
 
-**Fix:** None was attempted. No archived data is wrong.
+**Fix:** The metric becomes infinite only after a durable frame of the config service lists the shard as finished.
 
-**Tests:** `tests/regressions/streams/final_gap_reported_before_recorded.py`, expected to fail.
+**Tests:** `tests/regressions/streams/final_gap_reported_before_recorded.py`.

@@ -23,3 +23,5 @@ primary is of commit 69cc460. If the config log no longer holds the interval, on
 
 **Test.** `tests/regressions/streams/lagging_readers_omit_moved_writes.py`, also with `old-disks`. With `previous-config` it is an open case, which shows the loss under a config service of
 69cc460. No script shows the other two.
+
+**Later.** [Gaps and closed times as log entries](../history_gaps.md) replaced this fix, and closed what remained.

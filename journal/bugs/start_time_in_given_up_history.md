@@ -27,3 +27,5 @@ refuse one and serve the other (`equal-logs`, open). The same holds for a token 
 
 **Tests.** `tests/regressions/streams/start_time_in_given_up_history.py`, also with `newer-copies` and `previous-release`;
 `resume_from_given_up_history.py old-disks same-second`; `power_cut_breaks_stream_resume.py` for the false error; `src/replication/core/election_tally_test.cc`.
+
+**Later.** [Gaps and closed times as log entries](../history_gaps.md) replaced this fix, and closed what remained.

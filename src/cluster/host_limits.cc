@@ -59,6 +59,7 @@ node::Settings make_default_settings(node::Role role) {
   settings.storage.cache_bytes = role == node::Role::shard
                                      ? choose_dedicated_cache_bytes(get_memory_bytes())
                                      : choose_cache_bytes(16);
+  settings.replication.log_window_bytes = 0;
   return settings;
 }
 
@@ -66,6 +67,22 @@ std::uint64_t choose_dedicated_cache_bytes(std::uint64_t memory_bytes) {
   const std::uint64_t spare_bytes = memory_bytes - std::min(memory_bytes, transient_memory_bytes);
   const std::uint64_t cache_bytes = std::max(spare_bytes / 4 * 3, memory_bytes / 4);
   return std::max(cache_bytes / mebibyte * mebibyte, min_cache_bytes);
+}
+
+Result<std::uint64_t> choose_log_window_bytes(const std::string& data_directory) {
+  std::error_code error;
+  std::filesystem::path path = std::filesystem::absolute(data_directory, error);
+  while (!std::filesystem::exists(path, error) && path.has_relative_path())
+    path = path.parent_path();
+  const std::filesystem::space_info space = std::filesystem::space(path, error);
+  if (error) {
+    return make_error(ErrorCode::io_error,
+                      "cannot measure the file system of {}; set log_window_bytes: {}",
+                      data_directory, error.message());
+  }
+  // A file system without a limit, such as ramfs, reports no capacity.
+  if (space.capacity == 0) return replication::Options().log_window_bytes;
+  return std::max<std::uint64_t>(space.capacity / 10 / mebibyte, 1) * mebibyte;
 }
 
 std::uint64_t choose_cache_bytes(std::size_t member_count) {

@@ -8,7 +8,8 @@
 
 namespace waybill::cluster {
 
-// Returns the defaults of a node on this host.
+// Returns the defaults of a node on this host. log_window_bytes is zero, because it depends on the
+// data directory.
 node::Settings make_default_settings(node::Role role);
 
 // For a member that has `memory_bytes` to itself. Its resident memory can exceed the result by a
@@ -18,6 +19,9 @@ std::uint64_t choose_dedicated_cache_bytes(std::uint64_t memory_bytes);
 // Divides a quarter of the host's memory, or of the control group's limit, among `member_count`
 // members. The rest is left to the page cache and to other programs.
 std::uint64_t choose_cache_bytes(std::size_t member_count);
+
+// Returns a tenth of the file system that holds `data_directory`, or that will once it is created.
+Result<std::uint64_t> choose_log_window_bytes(const std::string& data_directory);
 
 // An amount of one resource that nodes about to start need, and what the host has left.
 struct ResourceDemand {

@@ -15,6 +15,8 @@ using node::Role;
 
 constexpr std::int64_t layout_format_version = 1;
 constexpr std::string_view credentials_setting = "credentials_directory";
+// The members share one file system, so none may take the default tenth of it.
+constexpr std::int64_t local_log_window_bytes = 256 * mebibyte;
 
 std::string format_toml(const toml::table& table) {
   std::ostringstream text;
@@ -240,6 +242,7 @@ std::string format_node_settings(const Layout& layout, const NodeLayout& node) {
     const std::size_t member_count = std::ranges::count_if(
         layout.nodes, [](const NodeLayout& other) { return other.role != Role::router; });
     table.insert("cache_bytes", std::int64_t(choose_cache_bytes(member_count)));
+    table.insert("log_window_bytes", local_log_window_bytes);
   }
   if (node.role == Role::shard) {
     table.insert("shard", node.set_name);

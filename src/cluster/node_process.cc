@@ -176,6 +176,9 @@ Status run_node(node::Settings settings) {
   RETURN_IF_ERROR(configure_security(runtime, settings));
   if (settings.role != node::Role::router) {
     RETURN_IF_ERROR(prepare_marker_directory(runtime.get_file_system(), settings.marker_directory));
+    if (std::uint64_t& window_bytes = settings.replication.log_window_bytes; window_bytes == 0) {
+      ASSIGN_OR_RETURN(window_bytes, choose_log_window_bytes(settings.data_directory));
+    }
   }
   ASSIGN_OR_RETURN(const auto node, node::Node::create(runtime, std::move(settings),
                                                        storage::make_rocksdb_engine_factory()));

@@ -20,37 +20,71 @@ bool is_missing_entry(const Error& error) {
   return error.code == ErrorCode::log_trimmed || error.code == ErrorCode::corruption;
 }
 
-Task<Result<HybridTime>> read_time(Replica& replica, LogIndex index) {
+Task<Result<replication::LogPosition>> read_position(Replica& replica, LogIndex index) {
   CO_ASSIGN_OR_RETURN(const std::vector<EntryPointer> entries,
                       co_await replica.read_applied_entries(index, 1));
-  co_return entries.front()->position.time;
+  co_return entries.front()->position;
 }
 
-// Appends a Recovery to the reply if the membership `entry` is the first after one.
-Task<Status> report_recovery(const ChangeSource& source, const replication::Entry& entry,
-                             ChangesReply& reply) {
+Task<Result<HybridTime>> read_time(Replica& replica, LogIndex index) {
+  CO_ASSIGN_OR_RETURN(const replication::LogPosition position,
+                      co_await read_position(replica, index));
+  co_return position.time;
+}
+
+// Returns nullopt unless the membership `entry` is the first after a recovery.
+Task<Result<std::optional<Recovery>>> read_recovery(const ChangeSource& source,
+                                                    const replication::Entry& entry,
+                                                    const GapReader& has_gap) {
   const replication::LogPosition& position = entry.position;
-  const std::optional<replication::Term> previous_term =
-      source.replica.find_term(position.index - 1);
-  if (!previous_term)
-    co_return make_error(ErrorCode::log_trimmed, "index {} has been trimmed", position.index);
-  if (position.index == 1 || !replication::follows_recovery(*previous_term, position.term))
-    co_return Status();
-  Result<HybridTime> previous_time = HybridTime{source.request.last_entry_time()};
-  if (position.index != source.request.next_index() || *previous_time == HybridTime{}) {
-    previous_time = co_await read_time(source.replica, position.index - 1);
+  if (position.index == 1) co_return std::optional<Recovery>();
+  const std::optional<replication::Term> known_term = source.replica.find_term(position.index - 1);
+  if (known_term && !replication::follows_recovery(*known_term, position.term))
+    co_return std::optional<Recovery>();
+  replication::LogPosition previous{.term = known_term.value_or(replication::Term{}),
+                                    .time = HybridTime{source.request.last_entry_time()}};
+  if (!known_term || position.index != source.request.next_index() ||
+      previous.time == HybridTime{}) {
+    CO_ASSIGN_OR_RETURN(previous, co_await read_position(source.replica, position.index - 1));
   }
-  CO_RETURN_IF_ERROR(previous_time);
+  if (!replication::follows_recovery(previous.term, position.term))
+    co_return std::optional<Recovery>();
   replication::ReplicaSet members;
   if (!members.ParseFromString(entry.payload))
     co_return make_error(ErrorCode::corruption, "the membership at index {} is malformed",
                          position.index);
-  Recovery& recovery = *reply.add_recoveries();
-  recovery.set_previous_time(to_underlying(*previous_time));
+  Recovery recovery;
+  recovery.set_previous_time(to_underlying(previous.time));
   recovery.set_time(to_underlying(position.time));
   recovery.set_is_lossy(replication::Term{members.lossy_term()} == position.term);
-  recovery.set_has_outdated_voter(replication::Term{members.outdated_voter_term()} ==
-                                  position.term);
+  const bool is_winner_upgraded = replication::Term{members.logged_closing_term()} == position.term;
+  recovery.set_has_logged_closed_times(
+      is_winner_upgraded ? replication::Term{members.unlogged_closing_term()} != previous.term
+                         : replication::Term{members.logged_closing_term()} == previous.term);
+  recovery.set_is_continuous(true);
+  // A reader that starts just before the recovery's entry has accepted any gap.
+  if (has_gap && source.request.after_time() + 1 < recovery.time()) {
+    CO_ASSIGN_OR_RETURN(const bool is_gap, co_await has_gap(position.term));
+    // A primary of release 0.2.0 logs no gap.
+    recovery.set_is_continuous(!is_gap && (is_winner_upgraded || !recovery.is_lossy()));
+  }
+  co_return std::optional(std::move(recovery));
+}
+
+// Appends the recovery, if the membership `entry` is the first after one. Fails at a gap, unless
+// the reader accepts it.
+Task<Status> report_recovery(const ChangeSource& source, const replication::Entry& entry,
+                             const GapReader& has_gap, ChangesReply& reply) {
+  CO_ASSIGN_OR_RETURN(std::optional<Recovery> recovery,
+                      co_await read_recovery(source, entry, has_gap));
+  if (!recovery) co_return Status();
+  if (recovery->is_continuous()) {
+    *reply.add_recoveries() = *std::move(recovery);
+  } else if (source.request.accepts_gap()) {
+    reply.set_gap_end_time(recovery->time() - 1);
+  } else {
+    co_return make_recovery_error(source.replica.get_replica_set().name());
+  }
   co_return Status();
 }
 
@@ -112,11 +146,11 @@ Task<Status> check_same_history(const ChangeSource& source) {
       : make_recovery_error(replica.get_replica_set().name());
 }
 
-Task<Result<ChangesReply>> read_reply(const ChangeSource& source, ChangeDecoder decode) {
+Task<Result<ChangesReply>> read_reply(const ChangeSource& source, ChangeDecoder decode,
+                                      const GapReader& has_gap) {
   auto& [runtime, replica, request] = source;
-  HybridTime closed_time{};
   if (replica.is_primary()) {
-    closed_time = HybridTime{request.through_time()};
+    const HybridTime closed_time = HybridTime{request.through_time()};
     // A new stream starts at the reported time, which must cover a successor's writes.
     if (request.max_bytes() == 0 && closed_time == HybridTime{})
       CO_RETURN_IF_ERROR(co_await confirm_primary(source));
@@ -135,7 +169,7 @@ Task<Result<ChangesReply>> read_reply(const ChangeSource& source, ChangeDecoder 
     CO_RETURN_IF_ERROR(co_await check_same_history(source));
   }
   if (index > replica.get_applied_index()) {
-    reply.set_complete_time(to_underlying(std::max(replica.get_applied_time(), closed_time)));
+    reply.set_complete_time(to_underlying(replica.get_applied_time()));
     // The next entries may precede after_time, and their trimming must not fail the reader.
     if (request.next_index() == 0 && reply.complete_time() < request.after_time()) co_return reply;
     reply.set_next_index(index);
@@ -156,8 +190,14 @@ Task<Result<ChangesReply>> read_reply(const ChangeSource& source, ChangeDecoder 
     prefetch_bytes(next_payload.data(), std::min<std::size_t>(next_payload.size(), 4 * kibibyte));
     last = entry->position;
     const std::uint64_t time = to_underlying(entry->position.time);
-    if (entry->kind == replication::EntryKind::membership)
-      CO_RETURN_IF_ERROR(co_await report_recovery(source, *entry, reply));
+    if (entry->kind == replication::EntryKind::membership) {
+      Status reported = co_await report_recovery(source, *entry, has_gap, reply);
+      if (!reported.ok()) {
+        if (offset == 0) co_return std::move(reported).error();
+        last = entries[offset - 1]->position;
+        break;
+      }
+    }
     if (entry->kind != replication::EntryKind::command) continue;
     const int first_change = reply.changes_size();
     if (Status decoded = co_await decode(source, entry->payload, reply); !decoded.ok()) {
@@ -184,8 +224,7 @@ Task<Result<ChangesReply>> read_reply(const ChangeSource& source, ChangeDecoder 
     co_await yield_if_needed(runtime, count_work_units(entry->payload.size()));
   }
   reply.set_is_truncated(last.index < applied_index);
-  reply.set_complete_time(
-      to_underlying(reply.is_truncated() ? last.time : std::max(last.time, closed_time)));
+  reply.set_complete_time(to_underlying(last.time));
   reply.set_next_index(last.index + 1);
   reply.set_last_entry_time(to_underlying(last.time));
   co_return reply;
@@ -193,6 +232,20 @@ Task<Result<ChangesReply>> read_reply(const ChangeSource& source, ChangeDecoder 
 
 bool is_history_lost(const Error& error) {
   return error.code == ErrorCode::change_stream_history_lost;
+}
+
+// Refuses a reply in which a member of release 0.2.0 has passed a recovery that may have left a
+// gap.
+Result<ChangesReply> check_continuity(Result<ChangesReply> reply, std::string_view set_name) {
+  const auto may_be_gap = [](const Recovery& recovery) {
+    return recovery.is_lossy() && !recovery.is_continuous();
+  };
+  if (!reply.ok() || std::ranges::none_of(reply->recoveries(), may_be_gap)) return reply;
+  return make_error(
+      ErrorCode::unavailable,
+      "{} has recovered from a lost majority, and its members cannot tell whether its "
+      "history has a gap; upgrade them",
+      set_name);
 }
 
 // Returns a current member that is not in `called_names`, and adds it to them.
@@ -218,8 +271,9 @@ Error make_recovery_error(std::string_view set_name) {
   return error;
 }
 
-Task<Result<ChangesReply>> read_changes(ChangeSource source, ChangeDecoder decode) {
-  Result<ChangesReply> reply = co_await read_reply(source, decode);
+Task<Result<ChangesReply>> read_changes(ChangeSource source, ChangeDecoder decode,
+                                        GapReader has_gap) {
+  Result<ChangesReply> reply = co_await read_reply(source, decode, has_gap);
   if (reply.ok() || !is_missing_entry(reply.error())) co_return reply;
   std::string cause = "log_window_bytes limits it";
   if (reply.error().code == ErrorCode::corruption) {
@@ -251,17 +305,21 @@ Task<Result<ChangesReply>> fetch_changes(Runtime& runtime, rpc::Client& client,
                                          MonotonicTime deadline) {
   Result<ChangesReply> reply =
       co_await set.call_primary_idempotent(read_changes_method, request, deadline);
+  reply = check_continuity(std::move(reply), set.get_replica_set().name());
   if (reply.ok() || !(is_history_lost(reply.error()) || is_missing_entry(reply.error()) ||
                       reply.error().code == ErrorCode::io_error)) {
     co_return reply;
   }
   Error failure = std::move(reply).error();
+  // Every member has the same history.
+  if (failure.detail == recovery_detail) co_return failure;
   request.set_allows_follower(true);
   std::optional<Error> uncertainty;
   std::set<std::string> called_names;
   while (const std::optional<rpc::Peer> peer = select_next_member(set, called_names)) {
     reply = co_await client.call(read_changes_method, *peer, request,
                                  std::min(deadline, runtime.get_deadline_after(member_timeout)));
+    reply = check_continuity(std::move(reply), set.get_replica_set().name());
     if (reply.ok() && reply->next_index() > request.next_index() &&
         reply->complete_time() > request.after_time()) {
       co_return reply;

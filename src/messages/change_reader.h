@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <string_view>
 
 #include "messages/changes.pb.h"
@@ -23,12 +24,12 @@ inline bool is_given_up(const Recovery& recovery, HybridTime time) {
   return HybridTime{recovery.previous_time()} < time && time < HybridTime{recovery.time()};
 }
 
-// True if a reader for which the set had completed `time` before `recovery` may have seen entries
-// that were given up. After a power cut, `time` is within the reservation of the last entry.
+// True if a reader that had reached `time` before `recovery` may have seen entries that were given
+// up. Without a loss, the last surviving entry is at or after every time that the set has closed.
 inline bool is_invalidated(const Recovery& recovery, HybridTime time) {
-  return is_given_up(recovery, time) &&
-         (recovery.is_lossy() ||
-          time > replication::get_reservation_end({.time = HybridTime{recovery.previous_time()}}));
+  if (!is_given_up(recovery, time)) return false;
+  return recovery.has_logged_closed_times() || recovery.is_lossy() ||
+         time > replication::get_reservation_end({.time = HybridTime{recovery.previous_time()}});
 }
 
 // Whether ChangesRequest.scope selects the collection `name`.
@@ -47,7 +48,12 @@ struct ChangeSource {
 using ChangeDecoder = Task<Status> (*)(const ChangeSource& source, std::string_view payload,
                                        ChangesReply& reply);
 
-Task<Result<ChangesReply>> read_changes(ChangeSource source, ChangeDecoder decode);
+// Returns true if the history has a gap at the recovery that began the term.
+using GapReader = std::function<Task<Result<bool>>(replication::Term term)>;
+
+// Without `has_gap`, the history has no gaps.
+Task<Result<ChangesReply>> read_changes(ChangeSource source, ChangeDecoder decode,
+                                        GapReader has_gap = {});
 
 // Where a reader's next request continues.
 struct ChangeCursor {

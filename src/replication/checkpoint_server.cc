@@ -114,9 +114,9 @@ CheckpointUpdateReply CheckpointServer::update_checkpoint(const CheckpointUpdate
   if (session.pinned_index && request.has_staged_index()) {
     const LogIndex index = std::max(*session.pinned_index, request.staged_index());
     session.pinned_index = index;
-    // Half of the window leaves the requester time for its install.
-    reply.set_is_pinned(logs_.get_active_log()->get_file_bytes_after(index) >
-                        context_.options.log_window_bytes / 2);
+    // Half of what stays complete for followers leaves the requester time for its install.
+    const Log& log = *logs_.get_active_log();
+    reply.set_is_pinned(log.get_file_bytes_after(index) > log.get_window_bytes() / 4);
   } else {
     session.pinned_index.reset();
   }

@@ -19,6 +19,12 @@ class ClosedTimeTest : public ::testing::Test {
         set_.get_replica(primary_).close_time(time, runtime.get_deadline_after(100ms)));
   }
 
+  Status reserve_time(HybridTime time) {
+    simulated_runtime::SimulatedRuntime& runtime = set_.get_member(primary_).get_runtime();
+    return runtime.run_task(set_.get_replica(primary_).reserve_time(
+        last_.term, time, runtime.get_deadline_after(100ms)));
+  }
+
   // Returns the time of the entry after last_, once a command has followed it.
   HybridTime read_next_time() {
     set_.write_commands(1);
@@ -37,48 +43,43 @@ class ClosedTimeTest : public ::testing::Test {
   LogPosition last_;
 };
 
-TEST_F(ClosedTimeTest, NearbyTimeNeedsNoEntry) {
-  ASSERT_TRUE(close_time(add_ticks(1000)).ok());
+TEST_F(ClosedTimeTest, EveryClosedTimeIsLogged) {
+  ASSERT_TRUE(close_time(last_.time).ok());
   EXPECT_EQ(set_.get_replica(primary_).get_last_position().index, last_.index);
-  EXPECT_GT(read_next_time(), add_ticks(1000));
+  ASSERT_TRUE(close_time(add_ticks(1)).ok());
+  EXPECT_GE(set_.get_replica(primary_).get_applied_time(), add_ticks(1));
 }
 
-TEST_F(ClosedTimeTest, TimeIsLoggedWhileAVoterLacksTheLastEntry) {
-  set_.kill_member(set_.list_others(primary_)[0]);
-  set_.write_commands(1);
-  last_ = set_.get_replica(primary_).get_last_position();
-  ASSERT_TRUE(close_time(add_ticks(1000)).ok());
-  EXPECT_GE(set_.get_replica(primary_).get_applied_time(), add_ticks(1000));
-}
-
-TEST_F(ClosedTimeTest, LaggingVoterCostsOneEntryPerHeartbeatInterval) {
-  set_.kill_member(set_.list_others(primary_)[0]);
-  set_.write_commands(1);
+TEST_F(ClosedTimeTest, ReadersCostOneEntryPerClosingInterval) {
   const auto start_time = set_.get_world().get_time();
   for (int count = 0; count < 5; ++count) {
     last_ = set_.get_replica(primary_).get_last_position();
     ASSERT_TRUE(close_time(add_ticks(10)).ok());
   }
-  EXPECT_GE(set_.get_world().get_time() - start_time, 4 * Options().get_heartbeat_interval());
+  EXPECT_GE(set_.get_world().get_time() - start_time, 4 * Options().get_closing_interval());
 }
 
-TEST_F(ClosedTimeTest, VoterThatIsBrieflyBehindCostsNoFurtherEntry) {
-  set_.get_world().get_host(set_.list_others(primary_)[0]).job_latency = {5ms, 6ms};
-  ASSERT_TRUE(close_time(add_ticks(1'000'000)).ok());
-  last_ = set_.get_replica(primary_).get_last_position();
-  ASSERT_TRUE(close_time(add_ticks(1000)).ok());
+TEST_F(ClosedTimeTest, IdleLogGetsAnEntryWithinTwoIntervals) {
+  set_.get_world().run_for(2 * Options().idle_entry_interval);
+  EXPECT_EQ(set_.get_replica(primary_).get_last_position().index, last_.index + 1);
+}
+
+TEST_F(ClosedTimeTest, NearbyReadTimeNeedsNoEntry) {
+  ASSERT_TRUE(reserve_time(add_ticks(1000)).ok());
   EXPECT_EQ(set_.get_replica(primary_).get_last_position().index, last_.index);
 }
 
-TEST_F(ClosedTimeTest, SuccessorOfIsolatedPrimaryStartsAfterItsClosedTime) {
+TEST_F(ClosedTimeTest, RebootedSetStartsAfterAReservedTime) {
   // No wall clock reaches this time, so only the log can order the successor after it.
-  const HybridTime future_time{to_underlying(last_.time) + (std::uint64_t{3600} << 32)};
-  ASSERT_TRUE(close_time(future_time).ok());
-  // The reservation requires every voter's acknowledgement.
-  set_.get_world().run_for(100ms);
+  const HybridTime future_time = add_ticks(std::uint64_t{3600} << 32);
+  ASSERT_TRUE(reserve_time(future_time).ok());
   last_ = set_.get_replica(primary_).get_last_position();
-  set_.get_world().get_fabric().isolate_host(primary_);
-  ASSERT_TRUE(close_time(add_ticks(1000)).ok());
+  ASSERT_GE(last_.time, future_time);
+  ASSERT_TRUE(reserve_time(add_ticks(1000)).ok());
+  std::vector<std::string> names = set_.list_others(primary_);
+  names.push_back(primary_);
+  for (const std::string& name : names) set_.cut_power(name);
+  for (const std::string& name : names) set_.start_member(name);
   EXPECT_GT(read_next_time(), add_ticks(1000));
 }
 
@@ -97,9 +98,9 @@ TEST_F(ClosedTimeTest, RestartedSetStartsAfterTheTimeOfAConfirmedRead) {
   EXPECT_GT(read_next_time(), read_time);
 }
 
-TEST_F(ClosedTimeTest, IsolatedPrimaryCannotCloseDistantTime) {
+TEST_F(ClosedTimeTest, IsolatedPrimaryCannotCloseATime) {
   set_.get_world().get_fabric().isolate_host(primary_);
-  EXPECT_FALSE(close_time(add_ticks(1'000'000)).ok());
+  EXPECT_FALSE(close_time(add_ticks(1)).ok());
 }
 
 }  // namespace

@@ -42,10 +42,10 @@ inline LogPosition to_log_position(const storage::AppliedPosition& position) {
   return {position.index, Term{position.term}, position.time};
 }
 
-// The ticks after an entry that only the primary of its term may use. See Replica::close_time.
+// The ticks after an entry that only the primary of its term may use. See Replica::reserve_time.
 inline constexpr std::uint64_t reserved_tick_count = 1 << 15;
 
-// A primary closes no later time without appending another entry.
+// A primary serves no causal read of a later time without appending another entry.
 constexpr HybridTime get_reservation_end(const LogPosition& position) {
   return HybridTime{to_underlying(position.time) + reserved_tick_count};
 }

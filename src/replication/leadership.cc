@@ -27,6 +27,7 @@ Leadership::Leadership(MemberContext& context, Consensus& consensus, LogSet& log
   context.runtime.get_hybrid_clock().observe_time(get_reservation_end(log_->get_last_position()));
   tasks_.spawn(group_commit_.run_loop());
   tasks_.spawn(confirmer_.run_loop());
+  tasks_.spawn(append_idle_entries());
 }
 
 void Leadership::handle_release() {
@@ -198,50 +199,55 @@ Task<Result<LogIndex>> Leadership::commit_through_time(HybridTime time, Monotoni
   co_return applied_index;
 }
 
-bool Leadership::is_durable_on_all_voters(LogIndex index) const {
-  const auto holds_entry = [index](const FollowerProgress& follower) {
-    return !follower.is_voter || follower.durable_index >= index;
-  };
-  return log_->get_durable_index() >= index &&
-         std::ranges::all_of(consensus_.get_core().find_primary_role()->followers, holds_entry);
-}
-
-// Every successor holds this term's committed entries and starts after their reservations. So the
-// result is true even if this member has been deposed without knowing it.
-//
-// A reservation is used only while every voter holds its entry. A voter that lacks the entry, and
-// one other that loses its disk, look like two old disks (Tally::is_lossy), after which readers
-// cannot resume from a time later than the last entry.
 Task<Status> Leadership::close_time(HybridTime time, MonotonicTime deadline) {
   if (!is_serving()) co_return make_inactive_error();
   if (context_.applied_position.time >= time) co_return Status();
   context_.runtime.get_hybrid_clock().observe_time(time);
-  const LogPosition last = log_->get_last_position();
-  const auto needs_entry = [&] {
-    return log_->get_last_position().time < time &&
-           (time > get_reservation_end(last) || !is_durable_on_all_voters(last.index));
-  };
-  // However many readers poll, a lagging voter costs one entry per heartbeat interval.
-  const MonotonicTime append_time =
-      std::min(deadline, closing_entry_time_ + context_.options.get_heartbeat_interval());
-  while (time <= get_reservation_end(last) && needs_entry() &&
-         context_.runtime.get_monotonic_time() < append_time) {
-    co_await consensus_.get_progress_condition().wait(append_time);
-    if (!is_serving()) co_return make_inactive_error();
-  }
-  while (needs_entry() && space_admission_.is_exhausted()) {
-    if (!co_await consensus_.get_progress_condition().wait(deadline)) {
-      co_return make_error(ErrorCode::timeout, "{} found no disk space for an entry in time",
+  while (log_->get_last_position().time < time) {
+    // However many readers poll, an idle log gets one entry per interval.
+    const MonotonicTime append_time = closing_entry_time_ + context_.options.get_closing_interval();
+    const MonotonicTime now = context_.runtime.get_monotonic_time();
+    if (now >= append_time && can_append_no_op()) {
+      WAYBILL_PROBE(context_.runtime, "closed_time_logged");
+      closing_entry_time_ = now;
+      append_entry(EntryKind::no_op, {}, false);
+    } else if (now >= deadline) {
+      co_return make_error(ErrorCode::timeout, "{} could not log a closed time before the deadline",
                            context_.name);
+    } else {
+      co_await consensus_.get_progress_condition().wait(
+          now < append_time ? std::min(append_time, deadline) : deadline);
+      if (!is_serving()) co_return make_inactive_error();
     }
-    if (!is_serving()) co_return make_inactive_error();
-  }
-  if (needs_entry()) {
-    WAYBILL_PROBE(context_.runtime, "time_reservation_renewed");
-    closing_entry_time_ = context_.runtime.get_monotonic_time();
-    append_entry(EntryKind::no_op, {}, false);
   }
   co_return co_await wait_for_commit(get_last_index(), deadline);
+}
+
+// Every successor holds the committed entries, and starts after their reservations.
+Task<Status> Leadership::reserve_time(HybridTime time, MonotonicTime deadline) {
+  if (time <= get_reservation_end(context_.applied_position)) co_return Status();
+  if (!is_serving()) co_return make_inactive_error();
+  // Reads must outlast the disk space. The restart markers of a quorum then hold the time.
+  if (!can_append_no_op()) co_return Status();
+  if (time > get_reservation_end(log_->get_last_position())) {
+    WAYBILL_PROBE(context_.runtime, "read_time_logged");
+    context_.runtime.get_hybrid_clock().observe_time(time);
+    append_entry(EntryKind::no_op, {}, false);
+  }
+  Status committed = co_await wait_for_commit(get_last_index(), deadline);
+  // The caller only reads.
+  if (!committed.ok()) committed.error().outcome_unknown = false;
+  co_return committed;
+}
+
+// A recovery makes readers refuse the start times since the last entry, so this bounds them.
+Task<> Leadership::append_idle_entries() {
+  while (true) {
+    const LogIndex last_index = get_last_index();
+    co_await sleep_for(context_.runtime, context_.options.idle_entry_interval);
+    if (is_serving() && get_last_index() == last_index && can_append_no_op())
+      append_entry(EntryKind::no_op, {}, false);
+  }
 }
 
 }  // namespace waybill::replication

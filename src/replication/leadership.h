@@ -65,17 +65,19 @@ class Leadership {
   // Returns the applied index, once it is known to be current and no later entry can precede the
   // hybrid time `time`. The applied time reaches `time`, unless no quorum has disk space for that.
   Task<Result<LogIndex>> commit_through_time(HybridTime time, MonotonicTime deadline);
-  // Succeeds once every entry of at most `time` that will ever be committed has been applied. It
-  // sends no message if `time` is close to that of the last entry, and every voter holds that
-  // entry.
+  // Succeeds once an entry of at least `time` has been applied.
   Task<Status> close_time(HybridTime time, MonotonicTime deadline);
+  // Succeeds once no successor can give an entry a time of at most `time`, whatever its clock says.
+  Task<Status> reserve_time(HybridTime time, MonotonicTime deadline);
 
  private:
   const Error* find_space_error() const;
   Status check_disk_space() const;
   void handle_release();
-  // Requires is_active().
-  bool is_durable_on_all_voters(LogIndex index) const;
+  bool can_append_no_op() const {
+    return find_space_error() == nullptr && !space_admission_.is_exhausted();
+  }
+  Task<> append_idle_entries();
 
   MemberContext& context_;
   Consensus& consensus_;

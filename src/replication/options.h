@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <string>
+#include <string_view>
 
 #include "base/bytes.h"
 #include "base/time.h"
@@ -31,9 +32,18 @@ struct Options {
   // The primary of a set without requests for this long sends heartbeats only at this interval.
   Duration idle_heartbeat_interval = 1s;
   Duration max_follower_lag = 2s;
+  // A primary appends an empty entry after one to two such intervals without any.
+  Duration idle_entry_interval = 60s;
 
+  // Older entries are trimmed.
+  Duration log_retention = 1h;
   // Most log bytes to retain, beyond those that the Store has not made durable.
   std::uint64_t log_window_bytes = gibibyte;
+  // Returns true for a command that readers of changes do not need, such as a migration's copy.
+  // These are the first to go when the log exceeds its window. Null: they need every command.
+  bool (*is_omissible)(std::string_view payload) = nullptr;
+  // A start verifies this much of the log. Earlier segments then serve only readers of changes.
+  std::uint64_t verified_log_bytes = gibibyte;
   // Segment sizes double from the minimum up to the maximum, or an eighth of log_window_bytes.
   std::uint64_t min_segment_bytes = 64 * kibibyte;
   std::uint64_t max_segment_bytes = 16 * mebibyte;
@@ -67,6 +77,8 @@ struct Options {
   Duration checkpoint_timeout = 10s;
 
   Duration get_heartbeat_interval() const { return election_timeout / 4; }
+  // The least time between two empty entries that close a time.
+  Duration get_closing_interval() const { return election_timeout / 8; }
   // How much maintenance may add to the latency of a commit. See MaintenancePacer.
   Duration get_max_maintenance_delay() const { return election_timeout / 16; }
 };

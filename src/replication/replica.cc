@@ -179,7 +179,7 @@ Task<Status> Replica::wait_for_applied(LogIndex index, MonotonicTime deadline) {
 }
 
 LogIndex Replica::get_first_index() const {
-  return member_->get_logs().get_active_log()->get_term_index().get_base_index() + 1;
+  return member_->get_logs().get_active_log()->get_first_history_index();
 }
 
 std::optional<Term> Replica::find_term(LogIndex index) const {
@@ -190,13 +190,18 @@ Task<Result<std::vector<EntryPointer>>> Replica::read_applied_entries(LogIndex f
                                                                       std::size_t max_bytes) {
   CO_RETURN_IF_ERROR(member_->get_consensus().check_serving());
   const std::shared_ptr<Log> log = member_->get_logs().get_active_log();
-  co_return co_await log->read_entries(first_index, get_applied_index(), max_bytes);
+  co_return co_await log->read_history(first_index, get_applied_index(), max_bytes);
 }
 
 Task<Status> Replica::close_time(HybridTime time, MonotonicTime deadline) {
   CO_ASSIGN_OR_RETURN(const Term term, check_primary());
   CO_ASSIGN_OR_RETURN(const auto leadership, find_role(*member_, term));
   co_return co_await leadership->close_time(time, deadline);
+}
+
+Task<Status> Replica::reserve_time(Term term, HybridTime time, MonotonicTime deadline) {
+  CO_ASSIGN_OR_RETURN(const auto leadership, find_role(*member_, term));
+  co_return co_await leadership->reserve_time(time, deadline);
 }
 
 Task<Status> Replica::transfer_leadership(MonotonicTime deadline) {

@@ -104,15 +104,24 @@ class Replica {
 
   // The oldest entry that the log retains.
   LogIndex get_first_index() const;
-  // Returns nullopt unless `index` is in the log, or just before it.
+  // Returns nullopt unless `index` is in the part of the log that followers can pull, or just
+  // before it.
   std::optional<Term> find_term(LogIndex index) const;
   // Returns the entry at `first_index`, which has been applied, and further applied ones up to
-  // about `max_bytes`. Fails with log_trimmed.
+  // about `max_bytes`. An entry of kind no_op may stand for an old command that
+  // Options::is_omissible accepts. Fails with log_trimmed.
   Task<Result<std::vector<EntryPointer>>> read_applied_entries(LogIndex first_index,
                                                                std::size_t max_bytes);
-  // On the primary, suspends until every entry of at most `time` that will ever be committed has
-  // been applied. Some node's hybrid clock must have reached `time`.
+  // On the primary, suspends until an entry of at least `time` has been applied, and appends an
+  // empty one if necessary. Some node's hybrid clock must have reached `time`.
   Task<Status> close_time(HybridTime time, MonotonicTime deadline);
+  // For a read that covers `time`: suspends until the log orders every entry that is not appended
+  // yet after `time`, also across a reboot. That takes an empty entry at most about once a second.
+  Task<Status> reserve_time(Term term, HybridTime time, MonotonicTime deadline);
+  // True if reserve_time has nothing to do.
+  bool is_time_reserved(HybridTime time) const {
+    return time <= get_reservation_end({.time = get_applied_time()});
+  }
 
   // Completes pending writes, then hands leadership to a follower. Succeeds at once on a follower.
   // Fails with operation_failed, and stays primary, if no follower can take over.

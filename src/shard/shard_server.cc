@@ -41,6 +41,12 @@ Task<Result<messages::Acknowledgement>> acknowledge(Task<Status> operation) {
   co_return reply;
 }
 
+replication::Options make_replication_options(const Options& options) {
+  replication::Options replication = options.replication;
+  replication.is_omissible = lacks_changes;
+  return replication;
+}
+
 }  // namespace
 
 class ShardServer::Components final : StateMachine::Listener {
@@ -54,7 +60,7 @@ class ShardServer::Components final : StateMachine::Listener {
         document_writer_(runtime, statistics_),
         conflict_queues_(runtime),
         state_machine_(runtime, context_, *this),
-        replica_(runtime, options_.replication, server, store, state_machine_),
+        replica_(runtime, make_replication_options(options_), server, store, state_machine_),
         context_{{runtime, options_, store, shard_key_cache_},
                  replica_,
                  catalog_,
@@ -142,9 +148,11 @@ class ShardServer::Components final : StateMachine::Listener {
     register_router_method(server, methods::locate_document, "locate", locate_document,
                            write_context_);
     server.register_handler(messages::read_changes_method, [this](auto&& request) {
+      if (request.selects_index_entries())
+        return messages::read_changes({context_.runtime, replica_, request}, decode_entry_changes);
       return messages::read_changes(
-          {context_.runtime, replica_, request},
-          request.selects_index_entries() ? decode_entry_changes : decode_changes);
+          {context_.runtime, replica_, request}, decode_changes,
+          [this](replication::Term term) { return has_history_gap(context_, term); });
     });
     server.register_handler(methods::release_snapshot, [this](auto&& request) {
       return acknowledge(release_snapshot(read_context_, request));

@@ -22,6 +22,9 @@ void draw_replication_options(ParameterSource& source, node::Settings& settings)
   DRAW_PARAMETER(source, settings, replication.max_follower_lag, 150ms, 500ms, 2s);
   DRAW_PARAMETER(source, settings, replication.log_window_bytes, 4 * kibibyte, 32 * kibibyte,
                  gibibyte);
+  DRAW_PARAMETER(source, settings, replication.log_retention, 5s, 1h, 1h);
+  DRAW_PARAMETER(source, settings, replication.verified_log_bytes, 16 * kibibyte, gibibyte);
+  DRAW_PARAMETER(source, settings, replication.idle_entry_interval, 2s, 60s);
   DRAW_PARAMETER(source, settings, replication.prewrite_segments, false, true);
   DRAW_PARAMETER(source, settings, replication.use_direct_io, false, true);
   DRAW_PARAMETER(source, settings, replication.log_cache_bytes, 0, 4 * kibibyte, 4 * mebibyte);

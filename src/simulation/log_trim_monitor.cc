@@ -98,14 +98,12 @@ void LogTrimMonitor::record_recoveries(const Message& reply) {
   messages::ChangesReply changes;
   if (!changes.ParseFromString(reply.body)) return;
   for (const messages::Recovery& recovery : changes.recoveries()) {
-    if (!recovery.has_outdated_voter()) continue;
     recovery_times_by_set_[cluster_.get_process(reply.source).get_set_name()].emplace(
         HybridTime{recovery.previous_time()}, HybridTime{recovery.time()});
   }
 }
 
-bool LogTrimMonitor::precedes_uncertain_recovery(const std::string& set_name,
-                                                 HybridTime time) const {
+bool LogTrimMonitor::is_within_outage(const std::string& set_name, HybridTime time) const {
   return recovery_times_by_set_.contains(set_name) &&
          std::ranges::any_of(recovery_times_by_set_.at(set_name), [&](const auto& times) {
            return times.first < time && time < times.second;

@@ -18,9 +18,9 @@ class LogTrimMonitor {
   // True if every member's log has started after `time`, or if the set was emptied, or was removed
   // after `time` and then stopped.
   bool has_lost_history(const std::string& set_name, HybridTime time) const;
-  // True if the set has reported a recovery with an outdated voter, and `time` is between its last
-  // surviving entry and that recovery.
-  bool precedes_uncertain_recovery(const std::string& set_name, HybridTime time) const;
+  // True if the set has reported a recovery, and `time` is between its last surviving entry and
+  // that recovery.
+  bool is_within_outage(const std::string& set_name, HybridTime time) const;
   // Returns one line per member with the latest start of its log.
   std::string describe_logs() const;
 
@@ -33,7 +33,7 @@ class LogTrimMonitor {
   std::map<std::string, HybridTime> start_time_by_member_;
   // The earliest of the members' start times.
   std::map<std::string, HybridTime> start_time_by_set_;
-  // The times of the entries before and after each recovery with an outdated voter.
+  // The times of the entries before and after each recovery.
   std::map<std::string, std::set<std::pair<HybridTime, HybridTime>>> recovery_times_by_set_;
   MessageRule rule_;
 };

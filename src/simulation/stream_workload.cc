@@ -109,7 +109,7 @@ void StreamWorkload::handle_history_error(const CommandResult& result) {
   }
   // The whole token must then resume.
   const auto precedes_recovery = [&](const std::string& name) {
-    return log_monitor_.precedes_uncertain_recovery(name, token.time);
+    return log_monitor_.is_within_outage(name, token.time);
   };
   if (is_resumed_without_history_ &&
       std::ranges::any_of(cluster_.get_set_names(), precedes_recovery) &&

@@ -6,7 +6,6 @@
 #include "backup/archive/archive_files.h"
 #include "messages/change_reader.h"
 #include "messages/config_methods.h"
-#include "messages/lost_migration.h"
 #include "messages/shard_record.h"
 #include "runtime/executor.h"
 
@@ -91,6 +90,8 @@ class Archiver {
       }
       return nullptr;
     }
+    // Only this process knows where the source continues, until a frame records it.
+    bool has_unrecorded_gap() const { return position == gap_end_time && written_time < position; }
     void move_to(HybridTime time) {
       position = time;
       cursor = {};
@@ -107,8 +108,6 @@ class Archiver {
     HybridTime written_time{};
     // Of the last gap that this process has logged.
     std::optional<HybridTime> gap_end_time{};
-    // No frame may cover the history that ends here, because it held a migration.
-    HybridTime lost_history_end_time{};
     messages::ChangeCursor cursor;
     MonotonicTime last_fetch_time{};
     MonotonicTime next_fetch_time{};
@@ -172,10 +171,17 @@ class Archiver {
   // For the frames that an earlier process has written.
   void observe_frame(const ArchiveFrame& frame) {
     for (const Change& change : frame.changes()) observe_change(change);
-    for (const auto& [set_id, time] : frame.finished_set_times()) {
+    observe_finished_sets(frame.finished_set_times());
+  }
+
+  // Requires that a durable frame holds `times`.
+  void observe_finished_sets(const google::protobuf::Map<std::uint64_t, std::uint64_t>& times) {
+    for (const auto& [set_id, time] : times) {
       const auto found = sources_.find(set_id);
-      if (found != sources_.end() && found->second->position < HybridTime{time})
-        found->second->move_to(found->second->written_time = HybridTime{time});
+      if (found == sources_.end()) continue;
+      Source& source = *found->second;
+      if (source.position < HybridTime{time}) source.move_to(HybridTime{time});
+      source.written_time = std::max(source.written_time, HybridTime{time});
     }
   }
 
@@ -183,7 +189,7 @@ class Archiver {
     for (const auto& [set_id, source] : sources_) {
       if (source->find_unfinished_period() != nullptr) continue;
       // No frame follows a gap that ends after the set's removal.
-      if (source->position == source->written_time || source->position == source->gap_end_time)
+      if (source->position == source->written_time || source->has_unrecorded_gap())
         (*frame.mutable_finished_set_times())[set_id] = to_underlying(source->position);
     }
   }
@@ -225,8 +231,10 @@ class Archiver {
 
     while (true) {
       const Period* period = source.find_unfinished_period();
-      complete_seconds.set_value(period != nullptr ? get_seconds(source.written_time)
-                                                   : std::numeric_limits<double>::infinity());
+      // Infinity allows an operator to stop the set, so no later process may need it.
+      complete_seconds.set_value(period != nullptr || source.has_unrecorded_gap()
+                                     ? get_seconds(source.written_time)
+                                     : std::numeric_limits<double>::infinity());
       if (period == nullptr) {
         co_await sleep_for(runtime_, poll_interval);
         continue;
@@ -270,8 +278,7 @@ class Archiver {
     source.unreadable_count = 0;
     messages::ChangesRequest request;
     // Even if the log continues from `position`, the frames before it may be of a lost history.
-    request.set_after_time(
-        std::max(to_underlying(position) + 1, to_underlying(source.lost_history_end_time)));
+    request.set_after_time(to_underlying(position) + 1);
     request.set_max_bytes(1);
     request.set_accepts_gap(true);
     CO_ASSIGN_OR_RETURN(const messages::ChangesReply reply,
@@ -300,37 +307,6 @@ class Archiver {
                                    runtime_.get_deadline_after(request_timeout / 4));
   }
 
-  // Ends `reply` before its first recovery that has given up a migration. Fails if that leaves
-  // nothing after `after_time`.
-  Task<Status> truncate_at_lost_migration(Source& source, HybridTime after_time,
-                                          messages::ChangesReply& reply) {
-    if (source.client.get_replica_set().id() == config_set_id_) co_return Status();
-    for (int index = 0; index < reply.recoveries_size(); ++index) {
-      const messages::Recovery recovery = reply.recoveries(index);
-      const auto shard_ids = source.periods | std::views::keys;
-      CO_ASSIGN_OR_RETURN(const bool is_lost,
-                          co_await messages::has_lost_migration(
-                              runtime_, cluster_.client, cluster_.config,
-                              std::vector(shard_ids.begin(), shard_ids.end()), recovery, after_time,
-                              runtime_.get_deadline_after(request_timeout / 4)));
-      if (!is_lost) continue;
-      if (HybridTime{recovery.previous_time()} <= after_time) {
-        // The frame after the gap lists the recovery.
-        source.lost_history_end_time = HybridTime{recovery.time() - 1};
-        co_return messages::make_recovery_error(source.client.get_replica_set().name());
-      }
-      while (!reply.changes().empty() &&
-             reply.changes().rbegin()->time() > recovery.previous_time())
-        reply.mutable_changes()->RemoveLast();
-      reply.mutable_recoveries()->DeleteSubrange(index, reply.recoveries_size() - index);
-      reply.set_complete_time(recovery.previous_time());
-      reply.clear_next_index();
-      reply.clear_last_entry_time();
-      reply.set_is_truncated(true);
-    }
-    co_return Status();
-  }
-
   // Appends the source's next changes to `frame`, and advances `cursor`. Returns their bytes.
   Task<Result<std::size_t>> extend_frame(Source& source, ArchiveFrame& frame,
                                          messages::ChangeCursor& cursor) {
@@ -353,8 +329,6 @@ class Archiver {
         })) {
       co_return messages::make_recovery_error(source.client.get_replica_set().name());
     }
-    CO_RETURN_IF_ERROR(
-        co_await truncate_at_lost_migration(source, HybridTime{frame.complete_time()}, reply));
     if (reply.complete_time() <= frame.complete_time()) co_return 0;
     const std::size_t byte_count = reply.ByteSizeLong();
     const auto pause =
@@ -385,9 +359,11 @@ class Archiver {
     const HybridTime complete_time{frame.complete_time()};
     for (const Change& change : frame.changes()) observe_change(change);
     if (source.client.get_replica_set().id() == config_set_id_) add_finished_sets(frame);
+    const auto finished_set_times = frame.finished_set_times();
     CO_RETURN_IF_ERROR(co_await run_in_background(
         runtime_, ThreadPool::read,
         [writer, frame = std::move(frame)] { return writer->append_frame(frame); }));
+    observe_finished_sets(finished_set_times);
     source.position = source.written_time = complete_time;
     source.cursor = cursor;
     source.has_begun = true;

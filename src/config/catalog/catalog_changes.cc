@@ -56,22 +56,6 @@ Task<Status> decode_changes(const messages::ChangeSource& source, std::string_vi
   for (const std::uint32_t id : entry.lost_shards()) {
     add_change(Change::SHARD_LOSS, true).mutable_shard()->set_id(id);
   }
-  if (source.request.selects_migrations()) {
-    for (const MigrationRecord& migration : entry.migrations()) {
-      if (migration.state() != MigrationRecord::COMMITTED) continue;
-      const std::uint32_t donor_id = migration.description().donor().id();
-      const bool is_finished = std::ranges::count(migration.unfinished_shard_ids(), donor_id) == 0;
-      // The entry records only that the recipient has logged the decision.
-      if (!is_finished && migration.unfinished_shard_ids_size() == 1) continue;
-      Change& change =
-          add_change(is_finished ? Change::MIGRATION_FINISH : Change::MIGRATION_COMMIT, true);
-      change.set_migration_id(migration.description().id());
-      change.mutable_shard()->set_id(donor_id);
-    }
-    for (const std::uint64_t id : entry.removed_migrations()) {
-      add_change(Change::MIGRATION_FINISH, true).set_migration_id(id);
-    }
-  }
   if (source.request.is_for_restore()) {
     entry.clear_marks();
     entry.clear_removed_marks();

@@ -10,6 +10,7 @@
 #include "config/commands/range_plans.h"
 #include "config/commands/rename_plans.h"
 #include "config/reconciliation/catalog_verifier.h"
+#include "config/reconciliation/lost_migration.h"
 #include "config/topology/shard_registration.h"
 #include "messages/shard_methods.h"
 
@@ -277,13 +278,21 @@ Task<Status> send_repair(const Context& context, ShardId shard, const Repair& re
 
 // For a set whose identifier the catalog does not list. `record` has its name, or is null. A router
 // with an old map may still send to it, so it must not serve ranges. addShard leads to its repair.
-std::string find_unlisted_difference(const messages::ShardRecord* record,
-                                     const ShardCatalog& state) {
-  if (record != nullptr && record->successor_set_id() == state.shard().set_id()) return {};
-  if (record != nullptr && record->set_id() == 0) return "the confirmation of its identity";
+messages::ConfirmShardReply compare_unlisted_set(const messages::ShardRecord* record,
+                                                 const messages::ConfirmShardRequest& request) {
+  const ShardCatalog& state = request.catalog();
+  messages::ConfirmShardReply reply;
+  if (record != nullptr && record->successor_set_id() == state.shard().set_id()) return reply;
+  if (record != nullptr && record->set_id() == 0) {
+    reply.set_difference("the confirmation of its identity");
+    return reply;
+  }
   const auto owns_ranges = [](const auto& part) { return !part.owned_intervals().empty(); };
-  if (!state.has_migration() && std::ranges::none_of(state.collections(), owns_ranges)) return {};
-  return "its removal or replacement, which has taken its ranges";
+  if (!state.has_migration() && std::ranges::none_of(state.collections(), owns_ranges))
+    return reply;
+  reply.set_difference("its removal or replacement, which has taken its ranges");
+  reply.set_lacks_migration(request.may_log_gap());
+  return reply;
 }
 
 }  // namespace
@@ -311,7 +320,7 @@ Task<Result<messages::ConfirmShardReply>> confirm_shard(
   messages::ConfirmShardReply reply;
   const auto record = context.catalog.resolve_shard(state.shard().name());
   if (!record.ok() || (*record)->set_id() != state.shard().set_id()) {
-    reply.set_difference(find_unlisted_difference(record.ok() ? *record : nullptr, state));
+    reply = compare_unlisted_set(record.ok() ? *record : nullptr, request);
     // The set has been removed or replaced, unless this catalog is outdated.
     CO_RETURN_IF_ERROR(co_await context.verifier.wait_until_verified(deadline));
     co_return reply;
@@ -326,11 +335,18 @@ Task<Result<messages::ConfirmShardReply>> confirm_shard(
     abort_shard_migration(context.catalog, shard, "a shard may have lost log entries", change);
     if (change.migrations().empty()) require_pulled_marks(context.catalog, shard, state, change);
     if (change.ByteSizeLong() > 0) return change;
+    reply.set_lacks_migration(request.may_log_gap() &&
+                              lacks_migration(context.catalog, shard, state));
+    if (reply.lacks_migration()) return change;
     repairs = plan_repairs(context, shard, state);
     if (repairs.empty() && !std::exchange(has_restarted_renames, true))
       restart_renames(context.catalog, shard, state, change);
     return change;
   }));
+  if (reply.lacks_migration()) {
+    reply.set_difference("a migration");
+    co_return reply;
+  }
   std::vector<Task<Status>> calls;
   calls.reserve(repairs.size());
   for (const Repair& repair : repairs) calls.push_back(send_repair(context, shard, repair));

@@ -7,9 +7,6 @@
 namespace waybill::replication {
 namespace {
 
-// The last entries of two healthy members may lie on both sides of a second's boundary.
-constexpr std::uint32_t max_lag_seconds = 1;
-
 bool is_loss_accepted(const Votes& votes) {
   return std::ranges::any_of(votes,
                              [](const auto& vote) { return vote.second.is_trusted_by_operator(); });
@@ -30,13 +27,6 @@ LogIndex find_lost_index(EntryId last_entry, const Votes& votes) {
     }
   }
   return 0;
-}
-
-// Needs no commit index, which after a reboot is only as recent as the stores' last flushes.
-bool is_lagging(const VoteReply& vote, const VoteReply& candidate_vote) {
-  return vote.has_last_index() && (vote.last_term() < candidate_vote.last_term() ||
-                                   get_seconds(HybridTime{vote.last_time()}) + max_lag_seconds <
-                                       get_seconds(HybridTime{candidate_vote.last_time()}));
 }
 
 // A marker names the last entry that its member acknowledged. Without one, only an empty disk is
@@ -79,9 +69,6 @@ Tally count_votes(const ReplicaSet& members, const std::string& candidate_name, 
     const VoteReply* grant = find_grant(name);
     return grant != nullptr && grant->last_index() < commit_index;
   };
-  const auto is_outdated = [&](const auto& vote) {
-    return lacks_committed_entry(vote.first) || is_lagging(vote.second, votes.at(candidate_name));
-  };
   // A repeated grant could be for a term that the candidate won and then forgot.
   const auto has_new_grant = [&](const Member& member) {
     const VoteReply* grant = find_grant(member.name());
@@ -91,7 +78,6 @@ Tally count_votes(const ReplicaSet& members, const std::string& candidate_name, 
   tally.may_lose_entries = !is_quorum(members, is_intact);
   tally.is_lossy = tally.may_lose_entries &&
                    (is_loss_accepted(votes) || is_quorum(members, lacks_committed_entry));
-  tally.has_outdated_voter = tally.may_lose_entries && std::ranges::any_of(votes, is_outdated);
   if (std::ranges::all_of(members.members(), has_new_grant)) {
     tally.lost_index = find_lost_index(last_entry, votes);
     tally.lost_member_names = find_lost_quorum(members, last_entry, votes);

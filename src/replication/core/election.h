@@ -21,9 +21,6 @@ struct Tally {
   // In addition, this is no plain power cut: a quorum's disks lack a committed entry, or trust-disk
   // was used.
   bool is_lossy = false;
-  // Implies may_lose_entries. A voter's log ends well before the candidate's: either that voter
-  // was absent before a power cut, or disks were rolled back.
-  bool has_outdated_voter = false;
   // If only restart markers prevent a unanimous win: an index that the set has acknowledged and the
   // candidate lacks. Otherwise zero.
   LogIndex lost_index = 0;

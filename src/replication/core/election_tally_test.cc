@@ -37,25 +37,13 @@ TEST_F(RecoveryTallyTest, UncommittedEntriesOfAPowerCutAreNoEvidence) {
   }
   EXPECT_TRUE(get_tally().is_won);
   EXPECT_FALSE(get_tally().is_lossy);
-  EXPECT_FALSE(get_tally().has_outdated_voter);
 }
 
 TEST_F(RecoveryTallyTest, OnlyAQuorumThatLacksACommittedEntryIsLossy) {
   votes_["b"].set_last_index(7);
   EXPECT_FALSE(get_tally().is_lossy);
-  EXPECT_TRUE(get_tally().has_outdated_voter);
   votes_["c"].set_last_index(7);
   EXPECT_TRUE(get_tally().is_lossy);
-}
-
-TEST_F(RecoveryTallyTest, VoterOfAnEarlierTermIsOutdated) {
-  votes_["b"].set_last_term(1);
-  EXPECT_TRUE(get_tally().has_outdated_voter);
-}
-
-TEST_F(RecoveryTallyTest, VoterThatIsTwoSecondsBehindIsOutdated) {
-  votes_["b"].set_last_time(to_underlying(make_hybrid_time(WallTime(98s))));
-  EXPECT_TRUE(get_tally().has_outdated_voter);
 }
 
 }  // namespace

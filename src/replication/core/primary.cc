@@ -101,10 +101,10 @@ void Core::become_primary(const Votes& unanimous_votes, bool is_recovery, const 
             local_.last_entry.index);
   if (is_recovering()) WAYBILL_PROBE(effects_, "recovered_by_unanimous_election");
   ReplicaSet members = members_;
-  if (local_.set_id != 0) {
-    if (tally.is_lossy) members.set_lossy_term(to_underlying(get_term()));
-    if (tally.has_outdated_voter) members.set_outdated_voter_term(to_underlying(get_term()));
-  }
+  if (local_.set_id != 0 && tally.is_lossy) members.set_lossy_term(to_underlying(get_term()));
+  if (Term{members.logged_closing_term()} != local_.last_entry.term)
+    members.set_unlogged_closing_term(to_underlying(local_.last_entry.term));
+  members.set_logged_closing_term(to_underlying(get_term()));
   if (is_recovery) add_recovery(members, get_term(), local_.last_entry);
   // A lost history may have assigned epochs that no voter knows.
   const auto get_next_epoch = [&](std::uint64_t epoch) {

@@ -103,6 +103,13 @@ std::string encode_record_slice(const Entry& entry, std::uint64_t salt, std::siz
   return slice;
 }
 
+std::optional<HybridTime> peek_record_time(std::string_view bytes, LogIndex index) {
+  if (bytes.size() < record_header_bytes ||
+      load_little_endian<LogIndex>(bytes.data() + 16) != index)
+    return std::nullopt;
+  return load_little_endian<HybridTime>(bytes.data() + 32);
+}
+
 std::optional<Record> RecordReader::read_record() {
   std::size_t offset = consumed_bytes_;
   std::optional<Record> record = decode_record(offset);

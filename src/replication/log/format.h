@@ -73,6 +73,10 @@ void append_record_header(std::string& output, const Entry& entry, std::uint64_t
 std::string encode_record_slice(const Entry& entry, std::uint64_t salt, std::size_t begin,
                                 std::size_t end);
 
+// Returns the time in the record header that starts `bytes`, or nullopt if it is not one of
+// `index`. The checksum is not verified.
+std::optional<HybridTime> peek_record_time(std::string_view bytes, LogIndex index);
+
 // Iterates over the valid, consecutive records at the start of a byte range.
 class RecordReader {
  public:

@@ -48,11 +48,11 @@ Task<Result<std::shared_ptr<Log>>> Log::open(Runtime& runtime, const Options& op
                                              std::string directory, LogPosition anchor,
                                              SyncHandler handle_sync) {
   FileSystem& file_system = runtime.get_file_system();
-  CO_ASSIGN_OR_RETURN(
-      RecoveredLog recovered,
-      co_await run_in_background(runtime, ThreadPool::log, [&file_system, directory, anchor] {
-        return recover_log(file_system, directory, anchor);
-      }));
+  CO_ASSIGN_OR_RETURN(RecoveredLog recovered,
+                      co_await run_in_background(
+                          runtime, ThreadPool::log, [&file_system, directory, anchor, options] {
+                            return recover_log(file_system, directory, anchor, options);
+                          }));
   if (recovered.discarded_entry_count > 0) {
     WAYBILL_LOG(runtime, warning, "log_damaged",
                 "discarded {} entries that do not continue from index {}",
@@ -74,6 +74,7 @@ Log::Log(Runtime& runtime, const Options& options, std::shared_ptr<storage::Ball
       cache_(last_position_.index + 1),
       durable_index_(last_position_.index),
       sync_target_index_(durable_index_),
+      history_(runtime, options, std::move(recovered.history)),
       segments_(std::move(recovered.segments)),
       batch_(std::make_shared<Batch>()),
       synced_entries_(runtime.get_metrics().get_counter("waybill_log_entries_total",
@@ -150,6 +151,15 @@ Task<Result<std::vector<EntryPointer>>> Log::read_entries(LogIndex first_index, 
                        first_index, term_index_.get_base_index() + 1);
 }
 
+Task<Result<std::vector<EntryPointer>>> Log::read_history(LogIndex first_index, LogIndex last_index,
+                                                          std::size_t max_bytes) {
+  Result<std::vector<EntryPointer>> entries =
+      co_await read_entries(first_index, last_index, max_bytes);
+  if (entries.ok() || !history_.contains(first_index)) co_return entries;
+  entries = co_await history_.read_entries(directory_, first_index, max_bytes);
+  co_return entries;
+}
+
 void Log::set_applied_index(LogIndex index) {
   applied_index_ = index;
   evict_entries();
@@ -167,28 +177,15 @@ void Log::evict_entries() {
 
 void Log::start_maintenance() { pool_.emplace(runtime_, options_, ballast_, directory_); }
 
-std::uint64_t Log::get_file_bytes_after(LogIndex index) const {
-  std::uint64_t total_bytes = 0;
-  for (const Segment& segment : segments_) {
-    if (segment.last_index > index) total_bytes += segment.file_bytes;
-  }
-  return total_bytes;
-}
-
 std::uint64_t Log::get_max_segment_bytes() const {
   const std::uint64_t size =
-      std::min(options_.max_segment_bytes, window_bytes_ / segments_per_window);
+      std::min(options_.max_segment_bytes, get_window_bytes() / segments_per_window);
   return align_to_block(std::max<std::uint64_t>(size, 1));
 }
 
 std::uint64_t Log::get_next_segment_bytes() const {
   return std::min(align_to_block(std::max(options_.min_segment_bytes, get_file_bytes_after(0))),
                   get_max_segment_bytes());
-}
-
-bool Log::exceeds_window() const {
-  // The spare file counts toward the window.
-  return segments_.size() > 1 && get_file_bytes_after(0) + get_max_segment_bytes() > window_bytes_;
 }
 
 // Further entries then take the place of the oldest ones.
@@ -199,22 +196,6 @@ void Log::limit_window(std::uint64_t byte_count) {
   const std::uint64_t open_bytes = segments_.empty() ? 0 : segments_.back().file_bytes;
   open_capacity_bytes_ =
       std::min(open_capacity_bytes_, std::max(align_to_block(open_bytes), get_max_segment_bytes()));
-}
-
-void Log::trim_to_window(LogIndex index) {
-  // A pending truncation may make the first segment the last one.
-  if (!pool_ || truncation_index_) return;
-  while (exceeds_window() && segments_.front().last_index <= std::min(index, durable_index_)) {
-    trim_first_segment();
-  }
-  evict_entries();
-}
-
-void Log::trim_first_segment() {
-  const Segment& segment = segments_.front();
-  term_index_.trim_through(segment.last_index);
-  pool_->dispose_file({segment.get_path(directory_), segment.file_bytes});
-  segments_.pop_front();
 }
 
 Task<Status> Log::move_directory(std::string directory) {
@@ -396,7 +377,7 @@ Task<Status> Log::write_batch() {
   std::uint64_t record_offset = write_offset_ + (needs_segment ? segment_header_bytes : 0);
   write_offset_ += bytes.size();
   for (const EntryPointer& entry : entries) {
-    segment.add_record(record_offset, get_record_size(*entry));
+    segment.add_record(record_offset, {entry->position, entry->kind, entry->payload}, options_);
     record_offset = segment.end_offset;
   }
   durable_index_ =

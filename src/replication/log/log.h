@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "replication/log/entry_cache.h"
+#include "replication/log/history.h"
 #include "replication/log/recovery.h"
 #include "replication/log/segment_pool.h"
 #include "storage/disk/ballast.h"
@@ -58,6 +59,13 @@ class Log {
   // are not replaced meanwhile. Fails with log_trimmed, or with the error of a damaged segment.
   Task<Result<std::vector<EntryPointer>>> read_entries(LogIndex first_index, LogIndex last_index,
                                                        std::size_t max_bytes);
+  // As read_entries, but also before the base index, where an omissible command may appear as an
+  // entry of kind no_op.
+  Task<Result<std::vector<EntryPointer>>> read_history(LogIndex first_index, LogIndex last_index,
+                                                       std::size_t max_bytes);
+  // The oldest entry that read_history can return, and its time, which is zero without a segment.
+  LogIndex get_first_history_index() const;
+  HybridTime get_first_history_time() const;
   // Lets the cache evict entries through `index`.
   void set_applied_index(LogIndex index);
 
@@ -66,10 +74,22 @@ class Log {
   // The size of the segments that hold any entry after `index`.
   std::uint64_t get_file_bytes_after(LogIndex index) const;
   // Options::log_window_bytes, or less while the disk has no room for the log to grow.
-  std::uint64_t get_window_bytes() const { return window_bytes_; }
+  std::uint64_t get_window_bytes() const { return std::min(window_bytes_, affordable_bytes_); }
   bool exceeds_window() const;
-  // Deletes the oldest segments, while the log exceeds its window, up to entry `index`.
-  void trim_to_window(LogIndex index);
+  // Sets the window so that the log grows by at most `spare_bytes`, or shrinks if that is negative.
+  void set_spare_bytes(std::int64_t spare_bytes);
+  // The size of the trimmed files that have yet to be deleted.
+  std::uint64_t get_obsolete_bytes() const { return pool_ ? pool_->get_obsolete_bytes() : 0; }
+  // Deletes the oldest segments up to entry `index`, while the log would exceed its window even
+  // after condense_segment. Returns their number.
+  std::size_t trim_to_window(LogIndex index);
+  // Deletes the segments that hold no entry after `index`.
+  void trim_through(LogIndex index);
+  // Returns the end of the segments that no reader from `time` on needs, or zero.
+  LogIndex find_index_before(HybridTime time) const;
+  // If the log exceeds its window, replaces one segment up to entry `index` with a condensed copy,
+  // and makes it and its predecessors history. Returns false if no segment qualifies.
+  Task<bool> condense_segment(LogIndex index);
 
   // Durably replaces `directory`, which no other log may be using, with this log's directory.
   Task<Status> move_directory(std::string directory);
@@ -83,7 +103,14 @@ class Log {
   std::uint64_t get_next_segment_bytes() const;
   void truncate_from(LogIndex index);
   void evict_entries();
+  // Counts from the first segment of the history.
+  const Segment& get_segment(std::size_t position) const;
+  std::size_t count_segments() const { return history_.get_segments().size() + segments_.size(); }
+  // Oldest first.
+  std::vector<const Segment*> list_condensable_segments() const;
+  bool can_trim(const Segment& segment, LogIndex index) const;
   void trim_first_segment();
+  Segment pop_first_segment();
   void limit_window(std::uint64_t byte_count);
   template <typename Value, typename Job>
   Task<Value> run_until_written(Job job);
@@ -108,7 +135,10 @@ class Log {
 
   std::optional<Error> space_error_;
   std::uint64_t window_bytes_ = options_.log_window_bytes;
+  // What set_spare_bytes allows.
+  std::uint64_t affordable_bytes_ = UINT64_MAX;
 
+  History history_;
   std::deque<Segment> segments_;
   // The last segment, unless it was recovered or truncated: those are never written again.
   std::shared_ptr<SynchronousFile> open_file_;

@@ -79,10 +79,10 @@ void run_input(std::string_view bytes) {
   const LogPosition anchor{input.take_byte(), Term{input.take_byte() % 4}};
   for (int count = 0; count < 6 && !input.is_empty(); ++count) write_segment(file_system, input);
 
-  const RecoveredLog log = *recover_log(file_system, directory, anchor);
+  const RecoveredLog log = *recover_log(file_system, directory, anchor, Options());
   CHECK(log.term_index.contains(to_entry_id(anchor)));
   check_entries(file_system, log);
-  CHECK(recover_log(file_system, directory, anchor)->last_position == log.last_position);
+  CHECK(recover_log(file_system, directory, anchor, Options())->last_position == log.last_position);
 }
 
 }  // namespace

@@ -1,37 +1,87 @@
 #include "replication/log/recovery.h"
 
 #include <algorithm>
+#include <map>
+#include <ranges>
 #include <set>
 
 namespace waybill::replication {
 namespace {
 
 // Adds the file's records to the last of `runs` if they continue it, and otherwise to a new run.
-Status scan_segment(FileSystem& file_system, const std::string& directory, const std::string& path,
-                    std::vector<RecoveredLog>& runs) {
-  ASSIGN_OR_RETURN(const std::string bytes, read_file(file_system, path));
-  Result<SegmentHeader> header = decode_segment_header(bytes);
-  if (!header.ok()) {
-    return header.error().code == ErrorCode::corruption ? Status() : std::move(header).error();
-  }
-  Segment segment(*header);
-  // A recycled file keeps its former header until its first write.
-  if (segment.get_path(directory) != path || segment.get_first_index() == 0) return {};
-  if (runs.empty() || runs.back().term_index.get_last_id() != header->previous) {
-    runs.push_back({TermIndex(header->previous)});
+Status scan_segment(FileSystem& file_system, const std::string& directory, Segment segment,
+                    const Options& options, std::vector<RecoveredLog>& runs) {
+  ASSIGN_OR_RETURN(const std::string bytes, read_file(file_system, segment.get_path(directory)));
+  const SegmentHeader& header = segment.header;
+  if (runs.empty() || runs.back().term_index.get_last_id() != header.previous) {
+    runs.push_back({TermIndex(header.previous)});
   }
   RecoveredLog& run = runs.back();
   RecordReader reader(std::string_view(bytes).substr(segment_header_bytes), segment_header_bytes,
-                      header->salt, segment.get_first_index());
+                      header.salt, segment.get_first_index());
   while (const std::optional<Record> record = reader.read_record()) {
     if (record->position.term < run.term_index.get_last_id().term) break;
-    segment.add_record(reader.get_end_offset() - record->get_size(), record->get_size());
+    segment.add_record(reader.get_end_offset() - record->get_size(), *record, options);
     run.term_index.append_record(*record);
     run.last_position = record->position;
   }
   segment.file_bytes = bytes.size();
   if (!segment.seek_points.empty()) run.segments.push_back(std::move(segment));
   return {};
+}
+
+// Returns the segments that have a valid header and a record, in order, without reading the
+// records. Of a segment and its condensed copy it returns the former, because the copy may be
+// incomplete.
+Result<std::deque<Segment>> list_segments(FileSystem& file_system, const std::string& directory,
+                                          const std::vector<std::string>& names) {
+  std::map<LogIndex, Segment> segments;
+  for (const std::string& name : names) {
+    if (!is_segment_name(name) && !is_condensed_segment_name(name)) continue;
+    const std::string path = fmt::format("{}/{}", directory, name);
+    ASSIGN_OR_RETURN(const auto file, file_system.open_file(path, OpenMode::read_only));
+    ASSIGN_OR_RETURN(const std::string bytes,
+                     file->read_at(0, segment_header_bytes + record_header_bytes));
+    Result<SegmentHeader> header = decode_segment_header(bytes);
+    if (!header.ok() && header.error().code != ErrorCode::corruption) return header.error();
+    if (!header.ok()) continue;
+    Segment segment(*header);
+    segment.is_condensed = is_condensed_segment_name(name);
+    const std::optional<HybridTime> first_time = peek_record_time(
+        std::string_view(bytes).substr(segment_header_bytes), segment.get_first_index());
+    // A recycled file keeps its former header until its first write.
+    if (segment.get_path(directory) != path || segment.get_first_index() == 0 || !first_time)
+      continue;
+    segment.first_time = *first_time;
+    ASSIGN_OR_RETURN(segment.file_bytes, file->get_size());
+    const auto [found, is_new] = segments.try_emplace(segment.get_first_index(), segment);
+    if (!is_new && found->second.is_condensed) found->second = segment;
+  }
+  const auto values = segments | std::views::values;
+  return std::deque<Segment>(values.begin(), values.end());
+}
+
+// Returns the position in `segments` from which their records must be read.
+std::size_t find_scan_start(const std::deque<Segment>& segments, const LogPosition& anchor,
+                            const Options& options) {
+  std::uint64_t total_bytes = 0;
+  std::size_t start = segments.size();
+  while (start > 0 && (total_bytes < options.verified_log_bytes || start == segments.size() ||
+                       segments[start].get_first_index() > anchor.index)) {
+    total_bytes += segments[--start].file_bytes;
+  }
+  return start;
+}
+
+// Each segment is taken to end before the next. A read finds out if entries are missing.
+std::deque<Segment> select_history(std::deque<Segment> segments, const RecoveredLog& log) {
+  if (log.segments.empty()) return {};
+  LogIndex end_index = log.segments.front().get_first_index();
+  std::erase_if(segments,
+                [&](const Segment& segment) { return segment.get_first_index() >= end_index; });
+  for (Segment& segment : segments | std::views::reverse)
+    segment.last_index = std::exchange(end_index, segment.get_first_index()) - 1;
+  return segments;
 }
 
 RecoveredLog select_run(std::vector<RecoveredLog> runs, const LogPosition& anchor) {
@@ -65,17 +115,21 @@ Status set_aside(FileSystem& file_system, const std::string& directory,
 }  // namespace
 
 Result<RecoveredLog> recover_log(FileSystem& file_system, const std::string& directory,
-                                 const LogPosition& anchor) {
+                                 const LogPosition& anchor, const Options& options) {
   RETURN_IF_ERROR(file_system.create_directories(directory));
   ASSIGN_OR_RETURN(const auto names, file_system.list_directory(directory));
-  std::set<std::string> unused_paths;
+  ASSIGN_OR_RETURN(std::deque<Segment> segments, list_segments(file_system, directory, names));
   std::vector<RecoveredLog> runs;
-  for (const std::string& name : names) {
-    const std::string path = fmt::format("{}/{}", directory, name);
-    unused_paths.insert(path);
-    if (is_segment_name(name)) RETURN_IF_ERROR(scan_segment(file_system, directory, path, runs));
+  for (const Segment& segment :
+       segments | std::views::drop(find_scan_start(segments, anchor, options))) {
+    if (segment.is_condensed) continue;
+    RETURN_IF_ERROR(scan_segment(file_system, directory, segment, options, runs));
   }
   RecoveredLog log = select_run(std::move(runs), anchor);
+  log.history = select_history(std::move(segments), log);
+  std::set<std::string> unused_paths;
+  for (const std::string& name : names) unused_paths.insert(fmt::format("{}/{}", directory, name));
+  for (const Segment& segment : log.history) unused_paths.erase(segment.get_path(directory));
   for (const Segment& segment : log.segments) unused_paths.erase(segment.get_path(directory));
   if (log.discarded_entry_count > 0)
     RETURN_IF_ERROR(set_aside(file_system, directory, unused_paths));

@@ -15,11 +15,14 @@ struct RecoveredLog {
   LogPosition last_position;
   // Entries after `anchor` that were intact, but cut off from it by damage or a missing segment.
   std::uint64_t discarded_entry_count = 0;
+  // The earlier segments, of which only the headers have been read.
+  std::deque<Segment> history;
 };
 
 // Reads `directory`, creating it if missing. Keeps the longest run of intact entries that includes
-// or directly follows `anchor`, makes it durable, and deletes everything else. Blocks.
+// or directly follows `anchor`, makes it durable, and deletes everything else but its history. The
+// run extends back by at most Options::verified_log_bytes. Blocks.
 Result<RecoveredLog> recover_log(FileSystem& file_system, const std::string& directory,
-                                 const LogPosition& anchor);
+                                 const LogPosition& anchor, const Options& options);
 
 }  // namespace waybill::replication

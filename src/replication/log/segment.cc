@@ -10,6 +10,19 @@ namespace {
 constexpr std::uint64_t seek_interval_bytes = 64 * kibibyte;
 constexpr std::size_t retained_buffer_bytes = 256 * kibibyte;
 constexpr std::string_view segment_suffix = ".segment";
+// Release 0.2.0 deletes such files.
+constexpr std::string_view condensed_suffix = ".condensed";
+
+bool is_omissible(const Record& record, const Options& options) {
+  return record.kind == EntryKind::no_op ||
+         (record.kind == EntryKind::command && options.is_omissible != nullptr &&
+          options.is_omissible(record.payload));
+}
+
+RecordReader make_reader(std::string_view file_bytes, const Segment& segment) {
+  return {file_bytes.substr(std::min(segment_header_bytes, file_bytes.size())),
+          segment_header_bytes, segment.header.salt, segment.get_first_index()};
+}
 
 Result<std::string> read_slice_bytes(FileSystem& file_system, const SegmentSlice& slice) {
   ASSIGN_OR_RETURN(const auto file, file_system.open_file(slice.path, OpenMode::read_only));
@@ -23,15 +36,19 @@ Error describe_damage(const SegmentSlice& slice, LogIndex index) {
 }  // namespace
 
 std::string Segment::get_path(const std::string& directory) const {
-  return fmt::format("{}/{:020}{}", directory, get_first_index(), segment_suffix);
+  return fmt::format("{}/{:020}{}", directory, get_first_index(),
+                     is_condensed ? condensed_suffix : segment_suffix);
 }
 
-void Segment::add_record(std::uint64_t offset, std::size_t size) {
+void Segment::add_record(std::uint64_t offset, const Record& record, const Options& options) {
   ++last_index;
+  if (seek_points.empty()) first_time = record.position.time;
+  // The padding before the record counts too.
+  if (is_omissible(record, options)) omissible_bytes += offset - end_offset + record.payload.size();
   if (seek_points.empty() || offset >= seek_points.back().offset + seek_interval_bytes) {
     seek_points.push_back({last_index, offset});
   }
-  end_offset = offset + size;
+  end_offset = offset + record.get_size();
   file_bytes = std::max(file_bytes, end_offset);
 }
 
@@ -47,6 +64,49 @@ SegmentSlice Segment::get_slice(const std::string& directory, LogIndex index,
 }
 
 bool is_segment_name(std::string_view name) { return name.ends_with(segment_suffix); }
+
+bool is_condensed_segment_name(std::string_view name) { return name.ends_with(condensed_suffix); }
+
+Result<Segment> load_segment(FileSystem& file_system, const std::string& directory,
+                             const Segment& segment, const Options& options) {
+  ASSIGN_OR_RETURN(const std::string bytes, read_file(file_system, segment.get_path(directory)));
+  Segment loaded(segment.header);
+  loaded.is_condensed = segment.is_condensed;
+  RecordReader reader = make_reader(bytes, segment);
+  while (const std::optional<Record> record = reader.read_record())
+    loaded.add_record(reader.get_end_offset() - record->get_size(), *record, options);
+  return loaded;
+}
+
+Result<Segment> condense_segment(FileSystem& file_system, const std::string& directory,
+                                 const Segment& segment, const Options& options) {
+  const std::string source_path = segment.get_path(directory);
+  ASSIGN_OR_RETURN(const std::string bytes, read_file(file_system, source_path));
+  Segment condensed(segment.header);
+  condensed.is_condensed = true;
+  std::string output = encode_segment_header(segment.header);
+  RecordReader reader = make_reader(bytes, segment);
+  while (condensed.last_index < segment.last_index) {
+    std::optional<Record> record = reader.read_record();
+    if (!record) return describe_damage({source_path}, condensed.last_index + 1);
+    if (is_omissible(*record, options)) record = Record{record->position, EntryKind::no_op};
+    condensed.add_record(output.size(), *record, options);
+    append_record(output, record->to_entry(), segment.header.salt);
+  }
+  const std::string path = condensed.get_path(directory);
+  const auto write_copy = [&]() -> Status {
+    ASSIGN_OR_RETURN(const auto file, file_system.open_file(path, OpenMode::read_write));
+    RETURN_IF_ERROR(file->write_at(0, output));
+    RETURN_IF_ERROR(file->sync());
+    return file_system.sync_directory(directory);
+  };
+  if (Status written = write_copy(); !written.ok()) {
+    // The next start deletes what remains.
+    std::ignore = file_system.remove_path(path);
+    return std::move(written).error();
+  }
+  return condensed;
+}
 
 Result<std::vector<EntryPointer>> read_slice(FileSystem& file_system, const SegmentSlice& slice,
                                              LogIndex first_index, LogIndex last_index,
@@ -75,6 +135,7 @@ Status truncate_segment(FileSystem& file_system, const std::string& directory, S
   }
   segment.last_index = index - 1;
   segment.end_offset = segment.file_bytes = reader.get_end_offset();
+  segment.omissible_bytes = std::min(segment.omissible_bytes, segment.file_bytes);
   std::erase_if(segment.seek_points, [index](const auto& point) { return point.index >= index; });
   return truncate_file(file_system, slice.path, segment.end_offset);
 }

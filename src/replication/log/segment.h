@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "replication/log/format.h"
+#include "replication/options.h"
 #include "runtime/file_system.h"
 
 // One file of the log. The functions that take a FileSystem block.
@@ -32,7 +33,7 @@ struct Segment {
   LogIndex get_first_index() const { return header.previous.index + 1; }
   std::string get_path(const std::string& directory) const;
   // Registers the next record, which starts at `offset`.
-  void add_record(std::uint64_t offset, std::size_t size);
+  void add_record(std::uint64_t offset, const Record& record, const Options& options);
   // Returns a slice that includes the record of `index` and about `max_bytes` after it.
   SegmentSlice get_slice(const std::string& directory, LogIndex index, std::size_t max_bytes) const;
 
@@ -42,11 +43,26 @@ struct Segment {
   std::uint64_t end_offset = segment_header_bytes;
   // Exceeds end_offset in a prewritten file.
   std::uint64_t file_bytes = 0;
-  // The first record, and then one for every 64 KiB.
+  // The first record, and then one for every 64 KiB. Empty until the records are registered.
   std::vector<SeekPoint> seek_points;
+  HybridTime first_time{};
+  // What condense_segment would save.
+  std::uint64_t omissible_bytes = 0;
+  // Empty entries have taken the place of the omissible commands.
+  bool is_condensed = false;
 };
 
 bool is_segment_name(std::string_view name);
+bool is_condensed_segment_name(std::string_view name);
+
+// Returns `segment` with the intact records of its file registered.
+Result<Segment> load_segment(FileSystem& file_system, const std::string& directory,
+                             const Segment& segment, const Options& options);
+
+// Durably writes a condensed copy of `segment` beside it. Fails with `corruption` unless every
+// record is intact.
+Result<Segment> condense_segment(FileSystem& file_system, const std::string& directory,
+                                 const Segment& segment, const Options& options);
 
 // Returns the slice's entries from `first_index` through at most `last_index`, stopping after
 // `max_bytes`. Fails with `corruption` if it cannot return the first.

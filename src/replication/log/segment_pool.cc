@@ -73,6 +73,12 @@ void SegmentPool::dispose_file(SpareFile file) {
   work_added_.notify_all();
 }
 
+std::uint64_t SegmentPool::get_obsolete_bytes() const {
+  std::uint64_t total_bytes = 0;
+  for (const SpareFile& file : obsolete_files_) total_bytes += file.size;
+  return total_bytes;
+}
+
 bool SegmentPool::can_recycle() const {
   if (!request_ || obsolete_files_.empty()) return false;
   // A segment that was not prewritten ends up to one batch before its capacity.
@@ -147,8 +153,7 @@ Task<Status> SegmentPool::fill_spare() {
 }
 
 Task<> SegmentPool::remove_obsolete_file() {
-  const std::string path = std::move(obsolete_files_.front().path);
-  obsolete_files_.pop_front();
+  const std::string path = obsolete_files_.front().path;
   const Status removed = co_await run_in_background(
       runtime_, ThreadPool::bulk,
       [&file_system = runtime_.get_file_system(), ballast = ballast_, path] {
@@ -156,6 +161,7 @@ Task<> SegmentPool::remove_obsolete_file() {
         ballast->restore_released_bytes();
         return status;
       });
+  obsolete_files_.pop_front();
   if (!removed.ok()) {
     WAYBILL_LOG(runtime_, warning, "segment_removal_failed", "{}", removed.error().message);
   }

@@ -35,6 +35,8 @@ class SegmentPool {
   void observe_written_bytes(std::uint64_t byte_count);
   // Recycles the file if it has nearly the requested size, and otherwise deletes it.
   void dispose_file(SpareFile file);
+  // The size of the files that wait for that.
+  std::uint64_t get_obsolete_bytes() const;
 
  private:
   // The preparation of one requested file.
@@ -60,6 +62,7 @@ class SegmentPool {
   std::string spare_path_;
   std::optional<SpareFile> spare_;
   std::optional<Request> request_;
+  // The first may be in the process of being deleted.
   std::deque<SpareFile> obsolete_files_;
   Condition work_added_;
   TaskGroup tasks_;

@@ -4,7 +4,6 @@
 #include <ranges>
 #include <set>
 
-#include "messages/lost_migration.h"
 #include "messages/shard_record.h"
 #include "router/dispatch/config_calls.h"
 #include "runtime/backoff.h"
@@ -38,20 +37,8 @@ Task<Result<ChangesReply>> call_source(Services& services, std::uint32_t source_
     }
     client = shard->client.get();
   }
-  const HybridTime after_time{request.after_time()};
-  CO_ASSIGN_OR_RETURN(ChangesReply reply,
-                      co_await messages::fetch_changes(services.runtime, services.rpc_client,
-                                                       *client, std::move(request), deadline));
-  if (source_id == config_source_id) co_return reply;
-  for (const messages::Recovery& recovery : reply.recoveries()) {
-    CO_ASSIGN_OR_RETURN(const bool is_lost,
-                        co_await messages::has_lost_migration(
-                            services.runtime, services.rpc_client, services.config_client,
-                            std::vector(1, source_id), recovery, after_time, deadline));
-    if (is_lost)
-      co_return messages::make_recovery_error(services.shards.get_shard_name(ShardId{source_id}));
-  }
-  co_return reply;
+  co_return co_await messages::fetch_changes(services.runtime, services.rpc_client, *client,
+                                             std::move(request), deadline);
 }
 
 }  // namespace
@@ -200,9 +187,10 @@ bool ChangeMerger::is_start_lost(std::uint32_t source_id,
       sources_.at(source_id).start_time > after_time_)
     return false;
   if (start_->source_id == source_id) return messages::is_given_up(recovery, start_->time);
-  // Such a position may have been chosen after the recovery, so a plain power cut must accept it.
+  // A time alone does not show whether it was chosen before the recovery, so a shard's outage
+  // refuses it. The shards have verified that the config service has lost no change.
   const bool lacks_history = start_->is_unconfirmed() || start_->config_set_id == 0;
-  if (lacks_history && !recovery.is_lossy() && !recovery.has_outdated_voter()) return false;
+  if (lacks_history && source_id == config_source_id) return false;
   return messages::is_invalidated(recovery, start_->time);
 }
 

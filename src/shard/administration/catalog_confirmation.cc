@@ -50,15 +50,37 @@ Task<Status> CatalogConfirmation::request_confirmation() {
     return context_.runtime.get_deadline_after(context_.options.migration_call_timeout);
   };
   config_.expect_set_id(context_.catalog.get_config_set_id());
-  const messages::ConfirmShardRequest request = make_request(context_);
+  messages::ListShardsRequest listing;
+  listing.set_is_linearizable(true);
+  listing.set_skips_verification(true);
+  CO_ASSIGN_OR_RETURN(const messages::ListShardsReply list,
+                      co_await config_.call_primary_idempotent(config_methods::list_shards, listing,
+                                                               get_deadline()));
+  if (!list.reports_lost_migrations())
+    CO_RETURN_IF_ERROR(co_await log_history_gap("the config primary runs an earlier release"));
+  messages::ConfirmShardRequest request = make_request(context_);
+  request.set_may_log_gap(gap_term_ != context_.replica.get_last_position().term);
   CO_ASSIGN_OR_RETURN(const messages::ConfirmShardReply reply,
                       co_await config_.call_primary_idempotent(config_methods::confirm_shard,
                                                                request, get_deadline()));
+  if (reply.lacks_migration())
+    co_return co_await log_history_gap("the shard has lost a change of its ranges");
   if (!reply.difference().empty())
     co_return make_error(ErrorCode::shard_behind, "it lacks {}", reply.difference());
   Status status = co_await commit_confirmation(context_);
   if (!status.ok()) context_.catalog.set_unlogged_confirmation(0);
   co_return status;
+}
+
+Task<Status> CatalogConfirmation::log_history_gap(std::string_view cause) {
+  const replication::Term term = context_.replica.get_last_position().term;
+  if (gap_term_ == term) co_return Status();
+  CO_RETURN_IF_ERROR(co_await commit_history_gap(context_));
+  gap_term_ = term;
+  WAYBILL_LOG(context_.runtime, warning, "history_gap",
+              "no change stream or archive continues across the recovery before term {}: {}", term,
+              cause);
+  co_return Status();
 }
 
 Task<Status> CatalogConfirmation::wait_for_confirmation() const {

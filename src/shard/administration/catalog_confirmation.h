@@ -21,11 +21,15 @@ class CatalogConfirmation {
 
  private:
   Task<Status> request_confirmation();
+  // Does nothing if the current term has logged a gap.
+  Task<Status> log_history_gap(std::string_view cause);
 
   LogContext& context_;
   replication::ReplicaSetClient config_;
   // Why the last request did not confirm the catalog.
   std::string cause_;
+  // The last term in which this process has committed a gap.
+  replication::Term gap_term_{};
 };
 
 }  // namespace waybill::shard

@@ -9,6 +9,9 @@
 namespace waybill::shard {
 namespace {
 
+// Older gaps are merged, which can only refuse more readers.
+constexpr int max_history_gap_count = 16;
+
 void stage_config_record(WriteBatch& write_batch, std::uint64_t config_set_id,
                          const ConfigRecord& record) {
   std::string value;
@@ -108,6 +111,43 @@ Task<Status> commit_confirmation(LogContext& context) {
     return {};
   };
   co_return co_await write_batch.commit_step(step);
+}
+
+Task<Status> commit_history_gap(LogContext& context) {
+  WriteBatch write_batch(context);
+  const WriteBatch::Step step = [&]() -> Status {
+    ASSIGN_OR_RETURN(ConfigRecord record, read_config_record(write_batch));
+    auto& gaps = *record.mutable_history_gaps();
+    if (gaps.empty() || gaps.rbegin()->after_term() != record.confirmed_term())
+      gaps.Add()->set_after_term(record.confirmed_term());
+    gaps.rbegin()->set_last_term(get_term(context));
+    if (gaps.size() > max_history_gap_count) {
+      gaps[1].set_after_term(gaps[0].after_term());
+      gaps.erase(gaps.begin());
+    }
+    stage_config_record(write_batch, context.catalog.get_config_set_id(), record);
+    return {};
+  };
+  co_return co_await write_batch.commit_step(step);
+}
+
+Task<Result<bool>> has_history_gap(const LogContext& context, replication::Term term) {
+  // A gap is applied before its confirmation, so the record is read last.
+  const bool is_confirmed = to_underlying(term) <= context.catalog.get_confirmed_term();
+  const bool is_pending = awaits_confirmation(context);
+  CO_ASSIGN_OR_RETURN(const storage::Value value, co_await context.store.get(config_set_id_key));
+  CO_ASSIGN_OR_RETURN(const ConfigRecord record, parse_config_record(value));
+  const auto contains_term = [term = to_underlying(term)](const HistoryGap& gap) {
+    return gap.after_term() < term && term <= gap.last_term();
+  };
+  if (std::ranges::any_of(record.history_gaps(), contains_term)) co_return true;
+  if (is_confirmed) co_return false;
+  // The shard has lost even its claim, so it asks no config service.
+  if (!is_pending) co_return true;
+  co_return make_error(ErrorCode::shard_behind,
+                       "{} may have lost log entries before term {}, and the config service has "
+                       "not confirmed its collections",
+                       context.replica.get_replica_set().name(), term);
 }
 
 Error mark_catalog_outdated(Error refusal) {

@@ -27,6 +27,12 @@ bool awaits_confirmation(const LogContext& context);
 // Takes effect on the primary at once, because an exhausted disk must not stop reads.
 Task<Status> commit_confirmation(LogContext& context);
 
+// Logs a gap in the history at each recovery that awaits its confirmation.
+Task<Status> commit_history_gap(LogContext& context);
+// True if the history has a gap at the recovery that began `term`. Fails with shard_behind until a
+// gap or a confirmation has decided that.
+Task<Result<bool>> has_history_gap(const LogContext& context, replication::Term term);
+
 // Adds the messages.ClaimRefusal that tells a config service to stop serving.
 Error mark_catalog_outdated(Error refusal);
 

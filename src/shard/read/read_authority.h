@@ -33,8 +33,7 @@ class ReadAuthority {
   }
 
   // True on a primary whose pending entries may precede the session's time. The request has
-  // advanced this node's clock, and `confirm` those of a quorum and their restart markers, so no
-  // later entry can.
+  // advanced this node's clock, and `confirm` reserves that time in the log, so no later entry can.
   bool is_behind_session() const {
     return !is_follower_ && replica_.get_applied_time() < HybridTime{options_.after_time()};
   }
@@ -52,6 +51,8 @@ class ReadAuthority {
 
   Task<Status> confirm(replication::Urgency urgency = replication::Urgency::batched) {
     if (is_follower_) co_return replica_.check_follower_read(options_.max_lag_ms() * 1ms);
+    if (const HybridTime time{options_.after_time()}; !replica_.is_time_reserved(time))
+      CO_RETURN_IF_ERROR(co_await replica_.reserve_time(term_, time, deadline_));
     co_return co_await replica_.confirm_primary(term_, deadline_, urgency);
   }
 

@@ -231,6 +231,12 @@ std::string encode_change_record(const Schema& schema, const Mutation& mutation,
   return record.finish();
 }
 
+bool lacks_changes(std::string_view payload) {
+  return !may_contain_mutation(payload, [](const MutationView& mutation) {
+    return mutation.kind == MutationKind::change_record || mutation.key.starts_with(fragment_tag);
+  });
+}
+
 Task<Status> decode_changes(const messages::ChangeSource& source, std::string_view payload,
                             messages::ChangesReply& reply) {
   return decode_payload_records(decode_records, source, payload, reply);

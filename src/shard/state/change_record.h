@@ -24,6 +24,9 @@ std::string encode_change_record(const Schema& schema, const Mutation& mutation,
                                  const storage::Value& old_document, const FieldChanges* fields,
                                  const PatchLayout* patch);
 
+// True if neither decoder finds a change in `payload`, or reads a fragment from it.
+bool lacks_changes(std::string_view payload);
+
 // A messages::ChangeDecoder for a shard's log entries.
 Task<Status> decode_changes(const messages::ChangeSource& source, std::string_view payload,
                             messages::ChangesReply& reply);

@@ -129,6 +129,16 @@ Result<std::vector<MutationView>> view_payload(std::string_view payload) {
   return mutations;
 }
 
+bool may_contain_mutation(std::string_view payload,
+                          absl::FunctionRef<bool(const MutationView& mutation)> predicate) {
+  if (!has_known_version(payload) || payload.starts_with(char{1})) return true;
+  payload.remove_prefix(1);
+  while (const std::optional<MutationView> view = consume_mutation(payload)) {
+    if (predicate(*view)) return true;
+  }
+  return !payload.empty();
+}
+
 void visit_keys(std::string_view payload,
                 absl::FunctionRef<void(MutationKind kind, std::string_view key)> visitor) {
   if (!has_known_version(payload)) return;

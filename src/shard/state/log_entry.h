@@ -79,6 +79,11 @@ struct MutationView {
 // log_trimmed if its format version has no change records.
 Result<std::vector<MutationView>> view_payload(std::string_view payload);
 
+// False if `payload` is well-formed, has change records where it needs them, and has no mutation
+// that `predicate` accepts.
+bool may_contain_mutation(std::string_view payload,
+                          absl::FunctionRef<bool(const MutationView& mutation)> predicate);
+
 // Visits the mutations of `payload`, as far as it is well-formed.
 void visit_keys(std::string_view payload,
                 absl::FunctionRef<void(MutationKind kind, std::string_view key)> visitor);

@@ -100,6 +100,9 @@ Task<> DiskSpace::run_measurements() {
       const bool was_full = full_gauge_.get_value() > 0;
       free_bytes_ = measurement->free_bytes;
       reserve_bytes_ = choose_reserve_bytes(store_bytes);
+      // The margin lets the sharer shrink before the disk counts as full.
+      const std::uint64_t kept_bytes = reserve_bytes_ + reserve_bytes_ / 2;
+      if (sharer_) *free_bytes_ += sharer_(std::int64_t(*free_bytes_) - std::int64_t(kept_bytes));
       free_gauge_.set_value(double(measurement->free_bytes));
       reserve_gauge_.set_value(double(reserve_bytes_));
       ballast_gauge_.set_value(double(measurement->ballast_bytes));

@@ -14,6 +14,11 @@ namespace waybill::storage {
 // Is 1 while `writer` finds no room, even in the ballast.
 Gauge& get_space_wait_gauge(Runtime& runtime, std::string_view writer);
 
+// Uses the space that the store does not need, as the log does for its history. It is told after
+// each measurement by how many bytes it may grow, or must shrink if that is negative, and returns
+// the bytes that it is about to free.
+using SpaceSharer = std::function<std::uint64_t(std::int64_t spare_bytes)>;
+
 // Keeps room on a store's disk for what frees space: log entries, write-backs and compactions.
 //
 // The disk counts as full while less than a *reserve* is free. If something else takes the reserve
@@ -31,6 +36,7 @@ class DiskSpace {
   // Fails with out_of_disk_space if is_full().
   Status check_free_space() const;
   const std::shared_ptr<Ballast>& get_ballast() const { return ballast_; }
+  void set_sharer(SpaceSharer sharer) { sharer_ = std::move(sharer); }
   // Measures sooner when much is written.
   void record_write(std::uint64_t byte_count);
 
@@ -42,6 +48,8 @@ class DiskSpace {
   std::shared_ptr<Ballast> ballast_;
   SizeSource get_store_bytes_;
   std::function<void()> handle_full_;
+  SpaceSharer sharer_;
+  // Includes the bytes that the sharer is about to free.
   std::optional<std::uint64_t> free_bytes_;
   std::uint64_t reserve_bytes_;
   // Since the last measurement began.

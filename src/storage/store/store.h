@@ -95,6 +95,8 @@ class Store {
   // Fails with out_of_disk_space while only the disk's reserve is left. Call it before a change
   // that does not serve to free space.
   Status check_free_space() const { return disk_space_.check_free_space(); }
+  // Null removes it.
+  void set_space_sharer(SpaceSharer sharer) { disk_space_.set_sharer(std::move(sharer)); }
   // Returns null unless the last write-back found no disk space, even in the ballast.
   const Error* find_space_error() const;
   const std::shared_ptr<Ballast>& get_ballast() const { return disk_space_.get_ballast(); }

@@ -1,13 +1,15 @@
 """An archiver and a stream that were behind at a lost majority omit live writes without an error
 (K10, K11).
 
-Usage: lagging_readers_omit_moved_writes.py [--control] [old-disks]
+Usage: lagging_readers_omit_moved_writes.py [--control] [old-disks] [previous-config]
 
 While both readers and one follower of shard0 are stopped, clients write, and the range moves to
 shard1. shard0 then loses its other two disks. With `old-disks`, all three return to the same
 earlier state instead. The writes survive on shard1.
 Expected: the stream fails with code 286, and the archive has a gap. The changes before and after
 the gap can be rolled forward. --control loses no disk, and both readers must get every write.
+previous-config: the config members run WAYBILL_PREVIOUS. They cannot tell a shard whether it has
+lost a move, so every recovery leaves a gap, and --control reboots no member.
 """
 
 import os
@@ -16,11 +18,12 @@ import sys
 from archive_support import Archiver, drain_stream, read_backup_documents, roll_forward, take_backup
 from bson import MinKey
 from deployment import Deployment
-from harness import BASE_PORT, IS_CONTROL, run_case, wait_until
+from harness import BASE_PORT, IS_CONTROL, WAYBILL, run_case, wait_until
 from pymongo.errors import OperationFailure
 from recovery_support import lose_majority, reboot_set, restore_data, save_data
 
 HAS_OLD_DISKS = "old-disks" in sys.argv
+HAS_PREVIOUS_CONFIG = "previous-config" in sys.argv
 
 
 def count_events(collection, token):
@@ -59,7 +62,9 @@ def move_writes_and_recover(deployment, client):
     client.app.parcels.insert_many({"_id": key} for key in range(11, 100))
     client.app.parcels.delete_one({"_id": 0})
     client.admin.command("moveRange", "app.parcels", min={"_id": MinKey()}, toShard="shard1")
-    if IS_CONTROL:
+    if IS_CONTROL and HAS_PREVIOUS_CONFIG:
+        survivor.start()
+    elif IS_CONTROL:
         reboot_set(deployment, "shard0")
     elif HAS_OLD_DISKS:
         reboot_set(deployment, "shard0", restore_data)
@@ -68,8 +73,21 @@ def move_writes_and_recover(deployment, client):
     deployment.wait_for_members("shard0")
 
 
+def upgrade_shards_and_router(deployment):
+    deployment.binary = WAYBILL
+    for node in deployment.nodes.values():
+        if node.role != "config":
+            node.stop()
+            node.start()
+    for name in deployment.shard_names:
+        deployment.wait_for_members(name)
+
+
 def check_readers():
-    with Deployment(2, 1, balancer_enabled=False) as deployment:
+    binary = os.environ["WAYBILL_PREVIOUS"] if HAS_PREVIOUS_CONFIG else WAYBILL
+    with Deployment(2, 1, binary=binary, balancer_enabled=False) as deployment:
+        if HAS_PREVIOUS_CONFIG:
+            upgrade_shards_and_router(deployment)
         client = deployment.connect()
         parcels = client.app.parcels
         client.admin.command("enableSharding", "app", primaryShard="shard0")
