@@ -17,9 +17,8 @@ Waiting for every shard was simpler, but one shard that does not return from a p
 return or are reset. A shard's part of a catalog command needs one other running shard.
 
 The first version also stopped all logins, as a tester of this fix (a model) found with one of two shards missing. Users are served after
-the former timeouts again, and `cluster status` names the awaited shards (`missing_shard_blocks_logins.py`). So old disks can still bring back
-a dropped user while every shard that logged the drop is down (`old_config_disks_restore_dropped_user.py`, expected to fail). The
-config service cannot tell that from a power cut with a missing shard, so refusing it means refusing every login in both.
+the former timeouts again, and `cluster status` names the awaited shards (`missing_shard_blocks_logins.py`). Old disks could then still bring back
+a dropped user while every shard that had logged the drop was down, until [every shard had to log it](../revocation.md).
 
 **Limits:** A change that reaches no shard, such as `createUser`, is logged by the shards after its reply, within about 100 ms. The
 quorums are those of the old catalog's shards, so they can miss each other if a shard was added or removed while the confirming ones

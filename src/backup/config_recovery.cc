@@ -47,6 +47,11 @@ Task<Status> recover_config_service(ClusterAccess cluster, messages::RecoverCata
   CO_ASSIGN_OR_RETURN(const auto listed,
                       co_await call_with_retries(cluster.runtime, cluster.config,
                                                  methods::list_shards, linearizable));
+  messages::ListUsersRequest user_listing;
+  user_listing.set_is_linearizable(true);
+  CO_ASSIGN_OR_RETURN(const auto users,
+                      co_await call_with_retries(cluster.runtime, cluster.config,
+                                                 methods::list_users, user_listing));
   for (const CollectionBackup& backup : manifest.collections()) {
     if (std::ranges::none_of(recovered.collections(), [&](const auto& collection) {
           return collection.metadata().incarnation() == backup.metadata().incarnation();
@@ -58,9 +63,9 @@ Task<Status> recover_config_service(ClusterAccess cluster, messages::RecoverCata
   }
   progress.notices.push_back(fmt::format("Recovered {} collections from {} shards, and {} users.",
                                          recovered.collections_size(), listed.shards_size(),
-                                         manifest.users_size()));
+                                         users.users_size()));
   progress.notices.emplace_back(
-      "Lost: changes of users since the backup, split points, databases without collections, "
+      "Lost: split points, databases without collections, "
       "noBalance flags, and unfinished removals of shards.");
   co_return Status();
 }

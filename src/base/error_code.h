@@ -110,6 +110,7 @@ namespace waybill {
   X(wrong_peer, 9000012, "WrongPeer")                                             \
   X(cancelled, 9000013, "Cancelled")                                              \
   X(log_trimmed, 9000014, "LogTrimmed")                                           \
+  X(stale_users, 9000420, "StaleUsers")                                           \
   X(migration_finished, 9000015, "MigrationFinished")                             \
   X(clock_unconfirmed, 9000030, "ClockUnconfirmed")
 

@@ -12,7 +12,7 @@ namespace waybill::messages::config_methods {
 inline constexpr rpc::Method<routing::RoutingRequest, routing::RoutingReply> get_routing{300};
 inline constexpr rpc::Method<ListCollectionsRequest, ListCollectionsReply> list_collections{301};
 inline constexpr rpc::Method<ListShardsRequest, ListShardsReply> list_shards{302};
-inline constexpr rpc::Method<ListUsersRequest, ListUsersReply> list_users{303};
+inline constexpr rpc::Method<ListUsersRequest, UserList> list_users{303};
 inline constexpr rpc::Method<ListMigrationsRequest, ListMigrationsReply> list_migrations{380};
 inline constexpr rpc::Method<ReachShardRequest, ReachShardReply> reach_shard{309};
 // From protocol version 3.
@@ -44,6 +44,7 @@ inline constexpr rpc::Method<AddShardRequest, ShardRecord> add_shard{330};
 inline constexpr rpc::Method<RemoveShardRequest, RemoveShardReply> remove_shard{331};
 inline constexpr rpc::Method<ConfigureBalancerRequest, BalancerStatusReply> configure_balancer{332};
 inline constexpr rpc::Method<ChangeUserRequest, ConfigAcknowledgement> change_user{333};
+inline constexpr rpc::Method<AwaitRevocationsRequest, ConfigAcknowledgement> await_revocations{420};
 inline constexpr rpc::Method<RecoverCatalogRequest, RecoverCatalogReply> recover_catalog{334};
 inline constexpr rpc::Method<FinishRestoreRequest, ConfigAcknowledgement> finish_restore{335};
 inline constexpr rpc::Method<RecordCheckpointRequest, ConfigAcknowledgement> record_checkpoint{336};

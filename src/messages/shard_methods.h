@@ -22,6 +22,7 @@ inline constexpr rpc::Method<LocateRequest, LocateReply> locate_document{
 inline constexpr rpc::Method<CollectionSizeRequest, CollectionSizeReply> get_collection_size{204};
 inline constexpr rpc::Method<ProgressRequest, ProgressReply> check_progress{209};
 inline constexpr rpc::Method<ReleaseSnapshotRequest, Acknowledgement> release_snapshot{212};
+inline constexpr rpc::Method<ListUsersRequest, UserList> read_users{421};
 // Only for a shard whose LocateReply had is_contended.
 inline constexpr rpc::Method<AcquireLeaseRequest, AcquireLeaseReply> acquire_lease{
     216, WorkClass::point, rpc::Cancellation::at_any_time};

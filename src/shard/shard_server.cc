@@ -1,7 +1,6 @@
 #include "shard/shard_server.h"
 
 #include "base/scoped_count.h"
-#include "messages/config_methods.h"
 #include "messages/shard_methods.h"
 #include "shard/administration/catalog_confirmation.h"
 #include "shard/administration/claim_reporter.h"
@@ -10,7 +9,7 @@
 #include "shard/administration/key_conversion.h"
 #include "shard/administration/schema_changes.h"
 #include "shard/administration/shard_claim.h"
-#include "shard/administration/user_relay.h"
+#include "shard/administration/user_replication.h"
 #include "shard/execution/time_check.h"
 #include "shard/migration/donor.h"
 #include "shard/migration/recipient.h"
@@ -71,7 +70,6 @@ class ShardServer::Components final : StateMachine::Listener {
         write_context_{context_,          ownership_check_, statistics_, document_writer_,
                        mark_inheritance_, conflict_queues_, server},
         mark_inheritance_(context_, client),
-        user_relay_(context_, client),
         confirmation_(context_, client),
         resolver_(context_, ownership_check_, client),
         cleaner_(context_, document_writer_),
@@ -166,8 +164,8 @@ class ShardServer::Components final : StateMachine::Listener {
     server.register_handler(methods::check_progress, [this](auto&& request) {
       return check_progress(context_.runtime, replica_, request);
     });
-    server.register_handler(messages::config_methods::list_users,
-                            [this](auto&& request) { return user_relay_.list_users(request); });
+    server.register_handler(methods::read_users,
+                            [this](auto&& request) { return read_users(context_, request); });
     server.register_handler(methods::get_collection_size, [this](auto&& request) {
       return run_if_confirmed(statistics_.get_collection_size(request));
     });
@@ -286,7 +284,6 @@ class ShardServer::Components final : StateMachine::Listener {
   ReadContext read_context_;
   WriteContext write_context_;
   MarkInheritance mark_inheritance_;
-  UserRelay user_relay_;
   CatalogConfirmation confirmation_;
   MigrationResolver resolver_;
   OrphanCleaner cleaner_;

@@ -1,2 +1,2 @@
-waybill_library(simulation DEPENDS base runtime simulated_runtime document storage rpc replication wire messages shard router backup node checker
+waybill_library(simulation DEPENDS base runtime simulated_runtime document storage rpc security replication wire messages shard router backup node checker
   TEST_SHARD_COUNT 24)

@@ -5,11 +5,13 @@
 #include "messages/catalog_command.h"
 #include "messages/cluster_methods.h"
 #include "messages/config_methods.h"
+#include "security/user.h"
 
 namespace waybill::simulation {
 namespace {
 
 constexpr int members_per_set = 3;
+constexpr const char* secure_router_name = "router-secure";
 constexpr const char* cluster_id = "simulation";
 
 // The members of equal index in all shards have the same host in their addresses, so that
@@ -126,6 +128,11 @@ Process& Cluster::start_spare_member(const std::string& set_name) {
   return processes_.back();
 }
 
+Process& Cluster::start_secure_router() {
+  start_process(node::Role::router, secure_router_name, "");
+  return processes_.back();
+}
+
 Process& Cluster::get_process(const std::string& name) {
   const auto process = std::ranges::find(processes_, name, &Process::get_name);
   CHECK(process != processes_.end(), "no node is named {}", name);
@@ -157,7 +164,9 @@ std::vector<std::string> Cluster::get_set_names() const {
 
 std::vector<std::string> Cluster::get_router_addresses() {
   std::vector<std::string> addresses;
-  for (const Process* router : get_members("")) addresses.push_back(router->get_address());
+  for (const Process* router : get_members("")) {
+    if (router->get_name() != secure_router_name) addresses.push_back(router->get_address());
+  }
   return addresses;
 }
 
@@ -183,6 +192,8 @@ void Cluster::start_process(node::Role role, const std::string& name, const std:
   settings.marker_directory = simulated_runtime::memory_backed_directory;
   if (role != node::Role::router) settings.members = make_initial_set(set_name);
   settings.config_members = make_initial_set(config_set_name);
+  if (name == secure_router_name)
+    settings.router.root_user = security::make_user(client_runtime_, "admin", "root");
   processes_.emplace_back(world_, std::move(settings)).start();
 }
 

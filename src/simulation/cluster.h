@@ -41,6 +41,9 @@ class Cluster {
   // Starts an empty node that waits to be added to the set.
   Process& start_spare_member(const std::string& set_name);
 
+  // Starts a router that requires logins. get_router_addresses omits it.
+  Process& start_secure_router();
+
   Process& get_process(const std::string& name);
   std::deque<Process>& get_processes() { return processes_; }
   // Includes spare and retired members. The empty name selects the routers.

@@ -65,7 +65,9 @@ Task<> FaultInjector::freeze_machine(Process& target) {
 // The reading router hears no other member of the set, so it cannot learn of a new primary.
 Task<> FaultInjector::read_from_resumed_machine(Process& target, Duration freeze_duration) {
   const MonotonicTime resume_time = runtime_.get_deadline_after(freeze_duration);
-  const std::vector<Process*> routers = cluster_.get_members("");
+  std::vector<Process*> routers = cluster_.get_members("");
+  // Omits the secure router, which is the last.
+  routers.resize(cluster_.get_router_addresses().size());
   const std::size_t router_index = random_.draw_below(routers.size());
   TaskGroup partitions(runtime_);
   for (const Process* member : cluster_.get_members(target.get_set_name())) {

@@ -10,6 +10,7 @@
 #include "simulation/load_simulation.h"
 #include "simulation/recovery_check.h"
 #include "simulation/restore_workload.h"
+#include "simulation/revocation_workload.h"
 #include "simulation/serial_workload.h"
 #include "simulation/stream_workload.h"
 
@@ -40,7 +41,8 @@ class FaultSimulation {
         restore_workload_(cluster_, recorder_, source, stream_workload_),
         administration_workload_(cluster_, recorder_, source, list_all_collections()),
         fault_injector_(cluster_, recorder_, source, collections_),
-        catalog_workload_(cluster_, recorder_, source) {
+        catalog_workload_(cluster_, recorder_, source),
+        revocation_workload_(cluster_, recorder_, source, collections_.front()) {
     source.draw_value("fault_phase_duration", fault_phase_duration_,
                       {4s, 4s, 8s, 8s, 8s, 12s, 12s, 30s});
     source.draw_value("first_start_fault_duration", first_start_fault_duration_, {0s, 0s, 0s, 1s});
@@ -103,6 +105,7 @@ class FaultSimulation {
     data_workload_.start();
     administration_workload_.start();
     catalog_workload_.start();
+    revocation_workload_.start();
     fault_injector_.start_with_shards();
     world_.run_for(fault_phase_duration_);
     WAYBILL_LOG(cluster_.get_client_runtime(), warning, "recovery_started",
@@ -110,6 +113,7 @@ class FaultSimulation {
     fault_injector_.stop();
     administration_workload_.stop();
     catalog_workload_.stop();
+    revocation_workload_.stop();
     data_workload_.stop();
     serial_workload_.stop();
     index_workload_.stop();
@@ -130,6 +134,7 @@ class FaultSimulation {
   AdministrationWorkload administration_workload_;
   FaultInjector fault_injector_;
   CatalogWorkload catalog_workload_;
+  RevocationWorkload revocation_workload_;
   Duration fault_phase_duration_{};
   Duration first_start_fault_duration_{};
   Duration finalization_delay_{};

@@ -54,7 +54,8 @@ TEST_P(EmphasizedBehavior, KeepsEveryPromise) {
 
 INSTANTIATE_TEST_SUITE_P(Rare, EmphasizedBehavior,
                          testing::Values("load", "host_move", "freeze", "emptied_set",
-                                         "corrupted_set", "serial_writes", "catalog_commands"),
+                                         "corrupted_set", "serial_writes", "catalog_commands",
+                                         "revocations"),
                          [](const auto& test) { return std::string(test.param); });
 
 // Every seed that has failed on some commit. A change to the code changes what a seed does, so a

@@ -208,33 +208,6 @@ Plan plan_database_creation(const Catalog& catalog,
   return change;
 }
 
-Plan plan_user_change(const Catalog& catalog, const messages::ChangeUserRequest& request) {
-  CatalogChange change;
-  const auto found = catalog.users.find(request.name());
-  const bool exists = found != catalog.users.end();
-  if (exists == request.has_content() &&
-      (!exists || found->second.content() == request.content())) {
-    return change;
-  }
-  const std::uint64_t version = exists ? found->second.version() : 0;
-  if (version != request.expected_version()) {
-    return make_error(ErrorCode::conflicting_operation_in_progress,
-                      "user {} has version {}, but version {} was expected", request.name(),
-                      version, request.expected_version());
-  }
-  ClusterRecord& cluster = edit_cluster(catalog, change);
-  cluster.set_users_version(cluster.users_version() + 1);
-  if (!request.has_content()) {
-    change.add_removed_users(request.name());
-    return change;
-  }
-  messages::UserRecord& user = *change.add_users();
-  user.set_name(request.name());
-  user.set_content(request.content());
-  user.set_version(cluster.users_version());
-  return change;
-}
-
 Plan plan_balancer_switch(const Catalog& catalog,
                           const messages::ConfigureBalancerRequest& request) {
   CatalogChange change;

@@ -40,8 +40,6 @@ Result<ShardId> assign_primary_shard(const Catalog& catalog, std::string_view da
 // Goal: the database has a record, with the requested primary shard if there is one.
 Plan plan_database_creation(const Catalog& catalog, const messages::EnableShardingRequest& request);
 
-Plan plan_user_change(const Catalog& catalog, const messages::ChangeUserRequest& request);
-
 Plan plan_balancer_switch(const Catalog& catalog,
                           const messages::ConfigureBalancerRequest& request);
 

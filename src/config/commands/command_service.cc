@@ -10,12 +10,14 @@
 #include "config/commands/index_plans.h"
 #include "config/commands/range_plans.h"
 #include "config/commands/rename_plans.h"
+#include "config/commands/user_plans.h"
 #include "config/reconciliation/catalog_recovery.h"
 #include "config/reconciliation/catalog_verifier.h"
 #include "config/reconciliation/shard_repair.h"
 #include "config/reconciliation/shard_reset.h"
 #include "config/topology/membership_monitor.h"
 #include "config/topology/shard_registration.h"
+#include "config/topology/user_replication.h"
 #include "messages/config_methods.h"
 #include "messages/shard_methods.h"
 #include "query/index_specification.h"
@@ -82,10 +84,11 @@ CommandService::CommandService(const Context& context, rpc::Server& server,
               &plan_restore_completion);
   server.register_handler(methods::record_checkpoint,
                           [this](auto&& request) { return record_checkpoint(context_, request); });
-  add_planner(server, methods::change_user, CommandKind::single_change, &plan_user_change);
+  add_handler(server, methods::change_user, &CommandService::change_user);
+  add_handler(server, methods::await_revocations, &CommandService::await_revocations);
   // It needs no other shard's confirmation of the catalog, and a whole shard waits for it.
   server.register_handler(methods::confirm_shard,
-                          [this](auto&& request) { return confirm_shard(context_, request); });
+                          [this](auto&& request) { return confirm_shard_and_users(request); });
   // A fenced range waits for this answer, so it is never refused for load.
   server.register_handler(methods::decide_migration,
                           [this](auto&& request) { return decide_migration(request); });
@@ -156,6 +159,29 @@ CommandService::ChangeReply CommandService::change_referenced(const Request& req
                                                          .kind = kind,
                                                          .planner = plan_referenced,
                                                          .found_key = std::move(found_key)});
+}
+
+Task<Result<messages::ConfigAcknowledgement>> CommandService::change_user(
+    const messages::ChangeUserRequest& request) {
+  const auto planner = [this, &request] {
+    return plan_user_change(catalog_, request, context_.runtime.generate_hybrid_time());
+  };
+  return acknowledge_command({request.identity(), CommandKind::single_change, planner});
+}
+
+Task<Result<messages::ConfigAcknowledgement>> CommandService::await_revocations(
+    const messages::AwaitRevocationsRequest& /*request*/) {
+  const MonotonicTime deadline = get_request_deadline();
+  CO_RETURN_IF_ERROR(co_await context_.log.prepare_linearizable_read(deadline));
+  CO_RETURN_IF_ERROR(co_await context_.verifier.wait_for_revocations(deadline));
+  co_return messages::ConfigAcknowledgement();
+}
+
+Task<Result<messages::ConfirmShardReply>> CommandService::confirm_shard_and_users(
+    const messages::ConfirmShardRequest& request) {
+  CO_ASSIGN_OR_RETURN(messages::ConfirmShardReply reply, co_await confirm_shard(context_, request));
+  if (reply.difference().empty()) attach_users(context_, request.catalog().users_version(), reply);
+  co_return reply;
 }
 
 Task<Result<messages::ConfigAcknowledgement>> CommandService::drop_database(

@@ -39,6 +39,12 @@ class CommandService {
   ChangeReply change_referenced(const Request& request, CommandKind kind, Planner planner,
                                 std::string found_key = {});
 
+  Task<Result<messages::ConfigAcknowledgement>> change_user(
+      const messages::ChangeUserRequest& request);
+  Task<Result<messages::ConfigAcknowledgement>> await_revocations(
+      const messages::AwaitRevocationsRequest& request);
+  Task<Result<messages::ConfirmShardReply>> confirm_shard_and_users(
+      const messages::ConfirmShardRequest& request);
   Task<Result<messages::ConfigAcknowledgement>> drop_database(
       const messages::DropDatabaseRequest& request);
   ChangeReply create_collection(const messages::CreateCollectionRequest& request);

@@ -5,6 +5,7 @@
 #include "config/commands/index_plans.h"
 #include "config/commands/rename_plans.h"
 #include "config/reconciliation/catalog_verifier.h"
+#include "config/topology/user_replication.h"
 #include "messages/change_reader.h"
 #include "messages/config_methods.h"
 
@@ -177,18 +178,12 @@ Task<Result<messages::ListShardsReply>> ReadService::list_shards(
   co_return std::move(reply);
 }
 
-Task<Result<messages::ListUsersReply>> ReadService::list_users(
+Task<Result<messages::UserList>> ReadService::list_users(
     const messages::ListUsersRequest& request) {
   if (request.is_linearizable())
     CO_RETURN_IF_ERROR(co_await wait_until_verified(/*is_for_users=*/true));
   CO_RETURN_IF_ERROR(co_await prepare_read(request.is_linearizable(), /*skips_verification=*/true));
-  messages::ListUsersReply reply;
-  reply.set_version(context_.catalog.cluster.users_version());
-  reply.set_is_unverified(context_.catalog.shards.empty() || !context_.verifier.is_verified());
-  if (reply.version() > request.known_version()) {
-    for (const auto& [name, user] : context_.catalog.users) *reply.add_users() = user;
-  }
-  co_return std::move(reply);
+  co_return make_user_list(context_, request.known_version());
 }
 
 Task<Result<messages::ListMigrationsReply>> ReadService::list_migrations() {

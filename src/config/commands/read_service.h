@@ -16,7 +16,7 @@ class ReadService {
   Task<Result<messages::ListCollectionsReply>> list_collections(
       const messages::ListCollectionsRequest& request);
   Task<Result<messages::ListShardsReply>> list_shards(const messages::ListShardsRequest& request);
-  Task<Result<messages::ListUsersReply>> list_users(const messages::ListUsersRequest& request);
+  Task<Result<messages::UserList>> list_users(const messages::ListUsersRequest& request);
 
   Task<Result<messages::ListMigrationsReply>> list_migrations();
   Task<Result<messages::ChangesReply>> read_changes(const messages::ChangesRequest& request);

@@ -3,6 +3,7 @@
 #include <memory>
 #include <set>
 
+#include "config/commands/user_plans.h"
 #include "config/reconciliation/catalog_verifier.h"
 #include "config/reconciliation/claim_reports.h"
 #include "config/reconciliation/recovery_plan.h"
@@ -149,14 +150,22 @@ Task<Status> adopt_cluster(const Context& context, std::span<const ShardCatalog>
   co_return Status();
 }
 
-void add_users(const Catalog& catalog, const messages::RecoverCatalogRequest& request,
-               CatalogChange& change) {
-  for (const messages::UserRecord& user : request.users()) {
-    if (catalog.users.contains(user.name())) continue;
-    ClusterRecord& cluster = edit_cluster(catalog, change);
-    cluster.set_users_version(cluster.users_version() + 1);
-    (*change.add_users() = user).set_version(cluster.users_version());
+// Returns the latest of the shards' copies, or else the backup's users.
+Task<Result<messages::UserList>> read_users(const Context& context,
+                                            std::span<const ShardCatalog> shards,
+                                            const messages::RecoverCatalogRequest& request,
+                                            std::vector<std::string>& notices) {
+  const ShardCatalog& latest = *std::ranges::max_element(shards, {}, &ShardCatalog::users_version);
+  messages::UserList users;
+  if (latest.users_version() == 0) {
+    *users.mutable_users() = request.users();
+    notices.emplace_back("No shard has a copy of the users, so they are those of the backup.");
+    co_return users;
   }
+  replication::ReplicaSetClient set =
+      context.shards.connect_to_set(messages::make_replica_set(latest.shard()));
+  const messages::ListUsersRequest listing;
+  co_return co_await call_set(context, set, shard_methods::read_users, listing);
 }
 
 Task<Status> apply_shard_recovery(const Context& context, const messages::ShardRecord& shard,
@@ -280,6 +289,8 @@ Task<Result<std::vector<std::string>>> rebuild_catalog(
   }
   // The plan's drops and renames have ended further names.
   CO_ASSIGN_OR_RETURN(shards, co_await read_catalogs_again(context, *shards));
+  CO_ASSIGN_OR_RETURN(const messages::UserList users,
+                      co_await read_users(context, *shards, request, notices));
   const int collection_count = plan.change.collections_size();
   CO_ASSIGN_OR_RETURN(const std::uint64_t staging_id,
                       co_await stage_collections(context, plan.change));
@@ -296,7 +307,7 @@ Task<Result<std::vector<std::string>>> rebuild_catalog(
     cluster.mutable_former_config_set_ids()->Assign(former_ids.begin(), former_ids.end());
     add_uncollected_marks(*shards, cluster);
     *change.mutable_cluster() = std::move(cluster);
-    add_users(catalog, request, change);
+    add_recovered_users(catalog, users, context.runtime.generate_hybrid_time(), change);
     return change;
   }));
   WAYBILL_LOG(context.runtime, warning, "catalog_recovered", "shards={} collections={}",

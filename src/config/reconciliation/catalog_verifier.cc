@@ -5,6 +5,7 @@
 #include "config/commands/cluster_plans.h"
 #include "config/commands/rename_plans.h"
 #include "config/topology/shard_registration.h"
+#include "config/topology/user_replication.h"
 #include "messages/shard_methods.h"
 
 namespace waybill::config {
@@ -145,6 +146,32 @@ Task<Status> CatalogVerifier::wait_for_shard(ShardId shard, bool needs_current_v
   co_return make_error(ErrorCode::timeout, "shard {} has not confirmed the catalog", shard);
 }
 
+Task<Status> CatalogVerifier::wait_for_revocations(MonotonicTime deadline) {
+  if (!are_users_replicated(context_)) co_return Status();
+  const std::uint64_t version = context_.catalog.cluster.revocation_version();
+  while (true) {
+    CO_RETURN_IF_ERROR(context_.log.get_replica().check_primary());
+    std::vector<std::string> names;
+    for (const auto& [id, shard] : context_.catalog.shards) {
+      if (get_users_version(id) < version) names.push_back(shard.name());
+    }
+    if (names.empty()) co_return Status();
+    const bool has_changed = co_await changed_.wait(deadline);
+    if (has_changed) continue;
+    co_return make_error(ErrorCode::timeout,
+                         "a change of users is stored and continues, but is not yet in force on "
+                         "{}; repeat the command to wait for it",
+                         fmt::join(names, ", "));
+  }
+}
+
+std::uint64_t CatalogVerifier::get_users_version(ShardId shard) const {
+  const auto state = shards_.find(shard);
+  const bool is_current = state != shards_.end() &&
+                          state->second.users_set_id == context_.catalog.shards.at(shard).set_id();
+  return is_current ? state->second.users_version : 0;
+}
+
 std::size_t CatalogVerifier::count_shards_at(std::uint64_t version) const {
   return std::ranges::count_if(context_.catalog.shards, [&](const auto& entry) {
     const auto state = shards_.find(entry.first);
@@ -280,6 +307,9 @@ Task<Status> CatalogVerifier::send_version(ShardId shard, ShardState& state) {
     list.set_version(version);
     *request.mutable_shard_list() = std::move(list);
   }
+  attach_users(context_, get_users_version(shard), request);
+  const std::uint64_t users_version = request.users().version();
+  const std::uint64_t set_id = catalog.shards.at(shard).set_id();
   if (needs_check) {
     CO_RETURN_IF_ERROR(
         co_await context_.shards.send_request(shard, messages::shard_methods::claim_shard, check));
@@ -290,6 +320,10 @@ Task<Status> CatalogVerifier::send_version(ShardId shard, ShardState& state) {
       shard, messages::shard_methods::claim_shard, std::move(request)));
   state.version = version;
   state.list_checksum = list_checksum;
+  if (users_version != 0) {
+    state.users_version = users_version;
+    state.users_set_id = set_id;
+  }
   co_return Status();
 }
 

@@ -26,8 +26,9 @@ class CatalogVerifier {
   // On any member. Fails like require_cluster, or with illegal_operation if a shard has shown that
   // the catalog is wrong.
   Status check_catalog() const;
-  // On the primary: check_catalog, once enough shards have answered. Fails with timeout. No quorum
-  // logs a change of users before its reply, so `is_for_users` needs no quorum either.
+  // On the primary: check_catalog, once enough shards have answered. Fails with timeout. Every
+  // shard has logged each acknowledged revocation, so one shard's answer suffices for
+  // `is_for_users`.
   Task<Status> wait_until_verified(MonotonicTime deadline, bool is_for_users = false);
   // Fails if the verification has outlasted its timeouts for lack of a quorum.
   Status check_verification_progress() const;
@@ -38,6 +39,10 @@ class CatalogVerifier {
   // Suspends until `shard` has accepted the history in this term and, with `needs_current_version`,
   // it and a quorum have logged the version at the time of the call.
   Task<Status> wait_for_shard(ShardId shard, bool needs_current_version);
+
+  // Suspends until every shard has logged the revocations so far. Fails with a timeout that names
+  // the others.
+  Task<Status> wait_for_revocations(MonotonicTime deadline);
 
   // True if `shard` has logged the current version, and a quorum has not.
   bool awaits_second_shard(ShardId shard) const;
@@ -51,6 +56,9 @@ class CatalogVerifier {
     std::optional<std::uint64_t> version;
     // Of the last list of shards that it has logged, unless that is to be sent again.
     std::optional<std::uint64_t> list_checksum;
+    // The last UserList.version that the replica set users_set_id has logged in this term.
+    std::uint64_t users_version = 0;
+    std::uint64_t users_set_id = 0;
     // The highest version for which a request has waited.
     std::uint64_t required_version = 0;
     Status last_status;
@@ -65,6 +73,8 @@ class CatalogVerifier {
   Task<> record_outdated_catalog(std::string cause);
   // Counts the shards that have logged `version` or a later one in this term.
   std::size_t count_shards_at(std::uint64_t version) const;
+  // Zero unless the registered replica set of `shard` has logged the users in this term.
+  std::uint64_t get_users_version(ShardId shard) const;
   void request_second_copy(std::uint64_t version);
   Error make_verification_timeout() const;
   std::vector<std::string> list_awaited_shards() const;

@@ -8,6 +8,7 @@
 #include "config/reconciliation/shard_repair.h"
 #include "config/topology/set_retirement.h"
 #include "config/topology/shard_registration.h"
+#include "config/topology/user_replication.h"
 #include "messages/lost_ranges.h"
 #include "messages/shard_methods.h"
 #include "messages/shard_record.h"
@@ -240,7 +241,8 @@ Task<Result<ShardRecord>> reset_shard(const Context& context, CommandRunner& com
   };
   CO_RETURN_IF_ERROR(
       co_await commands.run_command({request.identity(), CommandKind::single_change, planner}));
-  const messages::ClaimShardRequest claim = make_claim_request(context);
+  messages::ClaimShardRequest claim = make_claim_request(context);
+  attach_users(context, 0, claim);
   CO_ASSIGN_OR_RETURN(const ReplicaSet replica_set,
                       co_await call_set(context, set, shard_methods::claim_shard, claim));
   CO_RETURN_IF_ERROR(co_await replace_lost_shard(context, replica_set));

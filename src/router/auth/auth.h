@@ -7,8 +7,23 @@
 
 namespace waybill::router::auth {
 
+// Precedes each command's first call of authorize, with no suspension between them.
+void begin_authorization(Context& context);
+
 // Succeeds if the router requires no authentication, or the connection's user has `privilege`.
 Status authorize(const Context& context, security::Privilege privilege, std::string_view database);
+
+// Checks the privileges that the command has been granted again, against the cached users.
+Status renew_authorization(Context& context);
+
+// For a command that no shard checks: renews its authorization against the config service's users.
+// Only a stored user's first call in a command does anything.
+Task<Status> confirm_authorization(Context& context);
+
+// After a shard's stale_users: loads that shard's users and renews the authorization. Returns false
+// if the users are still those that the shard refused.
+Task<Result<bool>> recover_from_stale_users(Context& context, const Error& refusal,
+                                            MonotonicTime deadline);
 
 // Removes the stored values that a failed command's `error` and details quote, unless the user may
 // read them.

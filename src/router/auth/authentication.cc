@@ -26,22 +26,6 @@ Result<std::string_view> read_payload(Arguments& arguments) {
 
 }  // namespace
 
-Status authorize(const Context& context, security::Privilege privilege, std::string_view database) {
-  if (!context.services.options.root_user || privilege == security::Privilege::none) return {};
-  const security::User* user = context.connection.login.get_user();
-  if (user == nullptr) {
-    return make_error(ErrorCode::unauthorized, "Command {} requires authentication",
-                      context.request.name);
-  }
-  if (security::has_privilege(*user, privilege, database)) {
-    context.required_privileges.push_back({privilege, std::string(database)});
-    return {};
-  }
-  return make_error(ErrorCode::unauthorized,
-                    "user {} is not authorized on {} to execute command {}",
-                    context.connection.user_name, database, context.request.name);
-}
-
 void redact_error(Context& context, Error& error) {
   if (error.code != ErrorCode::duplicate_key) return;
   const std::string_view name = context.request.get_namespace();
@@ -69,11 +53,13 @@ Task<Status> run_sasl_start(Context& context) {
 
   std::string user_key = make_user_key(context.request.database, server.get_user_name());
   std::shared_ptr<const CachedUser> user = services.users.find_user(user_key);
+  bool is_confirmed = true;
   if (!user || user->version != 0) {
-    // A known user can log in while the config service is down.
+    // A known user can log in while neither the config service nor a shard answers.
     const Status refreshed = co_await services.users.try_refresh();
     user = services.users.find_user(user_key);
     if (!user && !refreshed.ok()) co_return refreshed.error();
+    is_confirmed = refreshed.ok();
   }
   const security::ScramCredential credential =
       user ? user->user.credential()
@@ -82,7 +68,8 @@ Task<Status> run_sasl_start(Context& context) {
   const std::string random_bytes = security::generate_random_bytes(services.runtime, nonce_bytes);
   append_step(context, server.make_challenge(credential, random_bytes), false);
   context.connection.login.conversation = std::make_unique<Conversation>(
-      Conversation{std::move(server), std::move(user_key), std::move(user), skips_empty_exchange});
+      Conversation{std::move(server), std::move(user_key), std::move(user), credential.salt(),
+                   is_confirmed, skips_empty_exchange});
   co_return {};
 }
 
@@ -111,6 +98,14 @@ Task<Status> run_sasl_continue(Context& context) {
   }
   if (!conversation->user || conversation->user->is_dropped) {
     co_return refuse_login(context, conversation->user_key, "the user was dropped");
+  }
+  if (conversation->user->user.credential().salt() != conversation->salt) {
+    co_return refuse_login(context, conversation->user_key, "the password was changed");
+  }
+  connection.login.unconfirmed.reset();
+  if (!conversation->is_confirmed) {
+    connection.login.unconfirmed = {std::move(conversation->salt),
+                                    context.services.users.get_load_count()};
   }
   connection.login.user = std::move(conversation->user);
   connection.user_name = std::move(conversation->user_key);

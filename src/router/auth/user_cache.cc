@@ -1,14 +1,19 @@
 #include "router/auth/user_cache.h"
 
+#include <ranges>
+
+#include "messages/shard_methods.h"
+
 namespace waybill::router::auth {
 namespace {
 
-// With the delay that PollTimer tolerates, it bounds how long a change made through another router
-// takes to reach open connections.
+// Bounds how long a change made through another router takes to reach the commands that neither a
+// shard nor the config service checks.
 constexpr Duration poll_interval = 1500ms;
-constexpr Duration load_timeout = 2s;
-// A load that has no answer asks a further shard after each such delay.
-constexpr Duration relay_delay = 250ms;
+constexpr Duration config_timeout = 2s;
+constexpr Duration shard_timeout = 500ms;
+// How long try_refresh waits for the config service before it asks a shard.
+constexpr Duration shard_delay = 250ms;
 constexpr Duration refresh_timeout = 1s;
 // Long enough to notice that an outage has ended.
 constexpr Duration outage_timeout = 200ms;
@@ -25,8 +30,10 @@ UserCache::UserCache(Runtime& runtime, replication::ReplicaSetClient& config_cli
     : runtime_(runtime),
       config_client_(config_client),
       shards_(shards),
-      poll_timer_(runtime, poll_interval, refresh_timeout),
-      load_(runtime, Backoff(retry_delay, retry_delay), [this] { return load_users(); }),
+      config_load_(runtime, Backoff(retry_delay, retry_delay),
+                   [this] { return read_config_users(); }),
+      shard_load_(runtime, Backoff(retry_delay, retry_delay),
+                  [this] { return read_shard_users(); }),
       tasks_(runtime) {
   if (!root_user) return;
   users_.emplace(make_user_key(root_user->database(), root_user->name()),
@@ -40,70 +47,87 @@ std::shared_ptr<const CachedUser> UserCache::find_user(std::string_view key) con
 
 Task<Status> UserCache::refresh(MonotonicTime deadline) {
   if (tasks_.get_task_count() == 0) tasks_.spawn(poll_users());
-  const bool is_loaded = co_await load_.wait_for_load(deadline);
-  if (!is_loaded) co_return make_error(ErrorCode::timeout, "the config service is unreachable");
-  co_return {};
+  const bool is_loaded = co_await config_load_.wait_for_load(deadline);
+  if (is_loaded) co_return config_status_;
+  co_return make_error(ErrorCode::timeout, "the config service did not list the users: {}",
+                       config_status_.ok() ? "it does not answer" : config_status_.error().message);
 }
 
 Task<Status> UserCache::try_refresh() {
-  return refresh(
-      runtime_.get_deadline_after(is_config_unreachable_ ? outage_timeout : refresh_timeout));
+  const MonotonicTime deadline =
+      runtime_.get_deadline_after(is_config_unreachable_ ? outage_timeout : refresh_timeout);
+  if (!is_config_unreachable_) {
+    const Status status = co_await refresh(runtime_.get_deadline_after(shard_delay));
+    if (status.ok()) co_return status;
+  }
+  const bool has_copy = co_await load_from_shard(deadline);
+  if (has_copy) co_return {};
+  co_return co_await refresh(deadline);
+}
+
+Task<bool> UserCache::load_from_shard(MonotonicTime deadline, std::string name) {
+  if (!name.empty()) requested_shard_name_ = std::move(name);
+  const bool is_finished = co_await shard_load_.wait_for_load(deadline);
+  if (!is_finished) co_return false;
+  co_return has_shard_answer_;
 }
 
 Task<> UserCache::poll_users() {
   while (true) {
-    const MonotonicTime deadline = co_await poll_timer_.begin_poll();
-    const bool is_loaded = co_await load_.wait_for_load(deadline);
-    poll_timer_.end_poll();
-    // A timeout during a pause says nothing about the config service.
-    if (!is_loaded && !has_missed_poll()) is_config_unreachable_ = true;
+    co_await sleep_for(runtime_, poll_interval);
+    const Status status = co_await refresh(runtime_.get_deadline_after(refresh_timeout));
+    if (status.ok()) continue;
+    is_config_unreachable_ = true;
+    shard_load_.request_load();
   }
 }
 
-Task<> UserCache::store_reply(Task<Result<messages::ListUsersReply>> call,
-                              std::optional<messages::ListUsersReply>& reply, Condition& answered) {
-  Result<messages::ListUsersReply> result = co_await call;
-  // A shard has shown that the catalog is outdated.
-  if (!result.ok() && result.error().code == ErrorCode::illegal_operation && is_unverified_)
-    install_users({});
-  if (!result.ok()) co_return;
-  reply = *std::move(result);
-  answered.notify_all();
-}
-
-Task<Status> UserCache::load_users() {
-  using messages::config_methods::list_users;
+// Fails, and so is repeated, unless the config service lists the users or refuses to.
+Task<Status> UserCache::read_config_users() {
   messages::ListUsersRequest request;
-  request.set_known_version(is_unverified_ ? 0 : version_);
+  request.set_known_version(version_);
   request.set_is_linearizable(true);
-  const MonotonicTime deadline = runtime_.get_deadline_after(load_timeout);
-  std::optional<messages::ListUsersReply> reply;
-  Condition answered(runtime_);
-  TaskGroup calls(runtime_);
-  calls.spawn(store_reply(config_client_.call_primary_idempotent(list_users, request, deadline),
-                          reply, answered));
-  while (true) {
-    co_await answered.wait(std::min(deadline, runtime_.get_deadline_after(relay_delay)));
-    if (reply) break;
-    if (runtime_.get_monotonic_time() >= deadline)
-      co_return make_error(ErrorCode::timeout, "neither the config service nor a shard answered");
-    auto& shards = shards_.get_shards();
-    if (shards.empty()) continue;
-    const auto shard =
-        std::next(shards.begin(), static_cast<std::ptrdiff_t>(relay_count_++ % shards.size()));
-    calls.spawn(store_reply(shard->second.client->call_any_member(list_users, request, deadline),
-                            reply, answered));
-  }
+  const Result<messages::UserList> list = co_await config_client_.call_primary_idempotent(
+      messages::config_methods::list_users, request, runtime_.get_deadline_after(config_timeout));
+  config_status_ = list.ok() ? Status() : Status(list.error());
+  if (!list.ok()) co_return is_internal_code(list.error().code) ? config_status_ : Status();
   is_config_unreachable_ = false;
-  if (is_unverified_ || reply->version() > version_) install_users(*reply);
+  has_revocation_ = list->revocation_version() != 0;
+  install_users(*list);
   co_return {};
 }
 
-void UserCache::install_users(const messages::ListUsersReply& reply) {
-  version_ = reply.version();
-  is_unverified_ = reply.is_unverified();
+// Never fails, so that it is repeated only on request.
+Task<Status> UserCache::read_shard_users() {
+  replication::ReplicaSetClient* shard = select_shard();
+  if (shard == nullptr) co_return {};
+  messages::ListUsersRequest request;
+  request.set_known_version(version_);
+  const Result<messages::UserList> list = co_await shard->call_primary_idempotent(
+      messages::shard_methods::read_users, request, runtime_.get_deadline_after(shard_timeout));
+  has_shard_answer_ = list.ok() && list->version() != 0;
+  if (has_shard_answer_) install_users(*list);
+  co_return {};
+}
+
+replication::ReplicaSetClient* UserCache::select_shard() {
+  const std::string name = std::exchange(requested_shard_name_, {});
+  auto& shards = shards_.get_shards();
+  if (shards.empty()) return nullptr;
+  // A removed shard may have had the same name.
+  for (auto& [id, state] : shards | std::views::reverse) {
+    if (state.client->get_replica_set().name() == name) return state.client.get();
+  }
+  const auto index = static_cast<std::ptrdiff_t>(shard_load_count_++ % shards.size());
+  return std::next(shards.begin(), index)->second.client.get();
+}
+
+void UserCache::install_users(const messages::UserList& list) {
+  ++load_count_;
+  if (list.version() <= version_) return;
+  version_ = list.version();
   for (auto& [key, cached] : users_) cached->is_dropped = cached->version != 0;
-  for (const messages::UserRecord& record : reply.users()) {
+  for (const messages::UserRecord& record : list.users()) {
     Result<security::User> user = security::parse_user(record.content());
     if (!user.ok()) {
       WAYBILL_LOG(runtime_, error, "user_refused", "user={} cause={}", record.name(),

@@ -8,7 +8,6 @@
 
 #include "messages/config_methods.h"
 #include "replication/replica_set_client.h"
-#include "router/dispatch/poll_timer.h"
 #include "router/dispatch/shard_directory.h"
 #include "runtime/coalesced_load.h"
 #include "security/user.h"
@@ -27,8 +26,7 @@ struct CachedUser {
 std::string make_user_key(std::string_view database, std::string_view name);
 
 // The built-in user and the users stored in the config service. From the first refresh on, it
-// polls for changes. If the config service does not answer, it also asks through the shards, which
-// may still reach it. While nobody does, it keeps what it has.
+// polls for changes. While the config service does not answer, it reads the shards' copies.
 class UserCache {
  public:
   using Users = std::map<std::string, std::shared_ptr<CachedUser>, std::less<>>;
@@ -40,38 +38,46 @@ class UserCache {
   std::shared_ptr<const CachedUser> find_user(std::string_view key) const;
   const Users& get_users() const { return users_; }
 
+  // The messages.UserList.version of the stored users.
+  std::uint64_t get_version() const { return version_; }
+  // Rises with each answer of the config service or of a shard's copy.
+  std::uint64_t get_load_count() const { return load_count_; }
+  // Whether the config service's last answer had a revocation that shards must log.
+  bool has_revocation() const { return has_revocation_; }
+
   // Suspends until the cache holds every change completed before the call. Concurrent calls share
-  // one request. Fails with timeout.
+  // one request. Fails with timeout, or with the config service's refusal.
   Task<Status> refresh(MonotonicTime deadline);
-  // The same for a caller that goes on with the cached users after a failure. It waits a second, or
-  // less in an outage.
+  // Succeeds once the cache holds every acknowledged revocation, for which a shard's copy suffices.
+  // It waits a second, or less in an outage.
   Task<Status> try_refresh();
-  // True after the process has been paused, until a poll has ended. Call try_refresh before
-  // trusting a cached user.
-  bool has_missed_poll() const { return poll_timer_.has_missed_poll(); }
+  // Reads the copy of the shard `name`, or of the next shard in turn. Returns false if it got none.
+  Task<bool> load_from_shard(MonotonicTime deadline, std::string name = {});
 
  private:
   Task<> poll_users();
-  Task<Status> load_users();
-  // Sets `reply` if the call succeeds, and then notifies `answered`.
-  Task<> store_reply(Task<Result<messages::ListUsersReply>> call,
-                     std::optional<messages::ListUsersReply>& reply, Condition& answered);
-  void install_users(const messages::ListUsersReply& reply);
+  Task<Status> read_config_users();
+  Task<Status> read_shard_users();
+  replication::ReplicaSetClient* select_shard();
+  void install_users(const messages::UserList& list);
 
   Runtime& runtime_;
   replication::ReplicaSetClient& config_client_;
   ShardDirectory& shards_;
   Users users_;
   std::uint64_t version_ = 0;
-  // users_ is from a reply with is_unverified. Any later reply replaces it, and a refusal clears
-  // it.
-  bool is_unverified_ = false;
-  PollTimer poll_timer_;
-  // The last poll timed out, and no load has succeeded since.
+  std::uint64_t load_count_ = 0;
+  bool has_revocation_ = false;
+  // The last poll failed, and the config service has not listed the users since.
   bool is_config_unreachable_ = false;
-  // Selects the next shard to ask.
-  std::size_t relay_count_ = 0;
-  CoalescedLoad load_;
+  // Of the last finished loads.
+  Status config_status_;
+  bool has_shard_answer_ = false;
+  // These select the next shard to ask.
+  std::string requested_shard_name_;
+  std::size_t shard_load_count_ = 0;
+  CoalescedLoad config_load_;
+  CoalescedLoad shard_load_;
   TaskGroup tasks_;
 };
 

@@ -184,6 +184,19 @@ Task<Status> repeat_on_conflict(Context& context, Task<Status> (*change_user)(Co
   }
 }
 
+// As repeat_on_conflict, and then waits until every shard has logged the change. A repeated command
+// that finds nothing to change waits for its first attempt's.
+Task<Status> revoke_access(Context& context, Task<Status> (*change_user)(Context&)) {
+  Status status = co_await repeat_on_conflict(context, change_user);
+  if ((status.ok() || status.error().code == ErrorCode::user_not_found) &&
+      context.services.users.has_revocation()) {
+    const messages::AwaitRevocationsRequest request;
+    CO_RETURN_IF_ERROR(
+        co_await call_config(context, messages::config_methods::await_revocations, request));
+  }
+  co_return status;
+}
+
 // `selector` is 1, {forAllDBs: true}, a name, {user, db}, or an array of the last two.
 bool is_selected(const security::User& user, ValueView selector, std::string_view database) {
   if (selector.is_array()) {
@@ -224,17 +237,17 @@ Task<Status> run_create_user(Context& context) {
   co_return co_await define_user(context, std::move(cached));
 }
 
-Task<Status> run_update_user(Context& context) { return repeat_on_conflict(context, update_user); }
+Task<Status> run_update_user(Context& context) { return revoke_access(context, update_user); }
 
 Task<Status> run_grant_roles_to_user(Context& context) {
   return repeat_on_conflict(context, [](Context& command) { return change_roles(command, true); });
 }
 
 Task<Status> run_revoke_roles_from_user(Context& context) {
-  return repeat_on_conflict(context, [](Context& command) { return change_roles(command, false); });
+  return revoke_access(context, [](Context& command) { return change_roles(command, false); });
 }
 
-Task<Status> run_drop_user(Context& context) { return repeat_on_conflict(context, drop_user); }
+Task<Status> run_drop_user(Context& context) { return revoke_access(context, drop_user); }
 
 Task<Status> run_users_info(Context& context) {
   Request& request = context.request;
@@ -242,6 +255,7 @@ Task<Status> run_users_info(Context& context) {
       {"showCredentials", "showPrivileges", "showAuthenticationRestrictions", "filter"});
   CO_RETURN_IF_ERROR(request.arguments.finish());
   CO_RETURN_IF_ERROR(co_await context.services.users.refresh(context.get_deadline()));
+  CO_RETURN_IF_ERROR(renew_authorization(context));
   document::Builder& reply = context.reply;
   reply.begin_array("users");
   for (const auto& [key, cached] : context.services.users.get_users()) {

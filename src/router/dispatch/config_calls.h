@@ -6,6 +6,7 @@
 
 #include "messages/catalog_command.h"
 #include "messages/config_methods.h"
+#include "router/auth/auth.h"
 #include "router/context.h"
 
 namespace waybill::router {
@@ -17,6 +18,7 @@ template <typename Request, typename Reply>
 Task<Result<Reply>> call_config(Context& context, rpc::Method<Request, Reply> method,
                                 const Request& request) {
   Services& services = context.services;
+  CO_RETURN_IF_ERROR(co_await auth::confirm_authorization(context));
   auto call =
       messages::make_repeatable_call(services.runtime, services.config_client, method, request);
   constexpr bool is_command = messages::CommandRequest<Request>;

@@ -1,5 +1,6 @@
 #include "router/dispatch/dispatcher.h"
 
+#include "router/auth/auth.h"
 #include "runtime/clock_verification.h"
 
 namespace waybill::router {
@@ -7,8 +8,10 @@ namespace {
 
 int get_significance(const Error& error) {
   if (!is_internal_code(error.code)) return 2;
-  return error.code == ErrorCode::stale_routing || error.code == ErrorCode::clock_unconfirmed ? 1
-                                                                                              : 0;
+  return error.code == ErrorCode::stale_routing || error.code == ErrorCode::stale_users ||
+                 error.code == ErrorCode::clock_unconfirmed
+             ? 1
+             : 0;
 }
 
 void set_router_time(const Context& context, messages::RequestHeader& header) {
@@ -141,6 +144,7 @@ void Dispatcher::fill_header(const routing::RoutingTable& table, ShardId shard,
   header.set_incarnation(to_underlying(table.get_incarnation()));
   header.set_routing_version(to_underlying(table.get_version()));
   header.set_shard_version(to_underlying(table.get_shard_version(shard)));
+  header.set_users_version(context_.connection.login.users_version);
   // The shard gives up first, so a queued request ends as "not applied" and not as a timeout.
   const Duration queue_timeout = (attempt_deadline_ - attempt_start_time_) * 3 / 4;
   header.set_timeout_ms(std::max<std::int64_t>(1, to_milliseconds(queue_timeout)));
@@ -289,6 +293,11 @@ Task<Status> Dispatcher::recover_from_failure(Error error) {
     co_return describe_expiry(std::move(table).error());
   }
 
+  if (error.code == ErrorCode::stale_users) {
+    CO_ASSIGN_OR_RETURN(const bool is_renewed,
+                        co_await auth::recover_from_stale_users(context_, error, deadline_));
+    if (is_renewed) co_return {};
+  }
   if (error.code == ErrorCode::clock_unconfirmed) {
     CO_RETURN_IF_ERROR(co_await verify_command_time(context_, deadline_));
   }

@@ -250,11 +250,7 @@ Task<CommandOutcome> run_command(Services& services, ConnectionState& connection
   begin_reply(context, message, reply_id);
   context.expects_reply = (message.flags & wire::more_to_come_flag) == 0;
   const Command*& command = context.command;
-  if (connection.login.user && connection.login.user->version != 0 &&
-      services.users.has_missed_poll()) {
-    // If that fails, the config service is down, and the known users remain valid.
-    std::ignore = co_await services.users.try_refresh();
-  }
+  auth::begin_authorization(context);
   Status status = admit_command(message, context, command);
   if (status.ok() && connection.is_trusted && !observe_client_times(context, *command))
     status = co_await verify_client_times(context, *command);

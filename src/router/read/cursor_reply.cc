@@ -30,6 +30,14 @@ Status authorize_cursor(const Context& context, const CursorOrigin& origin) {
   return {};
 }
 
+// No shard checks the user of a stream, and a stream waits for its batch as long as the client
+// asks.
+Task<Status> authorize_events(Context& context) {
+  if (context.connection.login.users_version != 0)
+    CO_RETURN_IF_ERROR(co_await context.services.users.try_refresh());
+  co_return auth::renew_authorization(context);
+}
+
 void deduct_elapsed_time(const Context& context, CursorOrigin& origin) {
   if (!origin.remaining_time) return;
   *origin.remaining_time -= context.services.runtime.get_monotonic_time() - context.start_time;
@@ -62,8 +70,11 @@ Task<Status> reply_with_cursor(Context& context, std::unique_ptr<Cursor> cursor,
       get_max_batch_bytes(context, options.batch_size || options.is_single_batch);
   const std::uint64_t max_count = options.batch_size.value_or(default_first_batch_count);
   begin_batch(context.reply, first_batch_field);
+  const std::size_t empty_reply_bytes = context.reply.size();
   CO_RETURN_IF_ERROR(co_await cursor->append_batch(context, context.reply, max_count, max_bytes,
                                                    options.is_single_batch));
+  if (cursor->is_tailable() && context.reply.size() > empty_reply_bytes)
+    CO_RETURN_IF_ERROR(co_await authorize_events(context));
   const std::string resume_token = cursor->get_resume_token();
   std::int64_t id = 0;
   if (!cursor->is_exhausted() && !options.is_single_batch) {
@@ -98,9 +109,10 @@ Task<Status> reply_with_next_batch(Context& context, std::int64_t id,
   }
   const std::size_t max_bytes = get_max_batch_bytes(context, batch_size.has_value());
   begin_batch(context.reply, next_batch_field);
+  const std::size_t empty_reply_bytes = context.reply.size();
   CO_RETURN_IF_ERROR(co_await cursor.append_batch(context, context.reply, batch_size, max_bytes));
-  // A stream waits for its batch as long as the client asks, and a role can be revoked meanwhile.
-  CO_RETURN_IF_ERROR(authorize_cursor(context, origin));
+  if (cursor.is_tailable() && context.reply.size() > empty_reply_bytes)
+    CO_RETURN_IF_ERROR(co_await authorize_events(context));
   finish_batch(context.reply, cursor.is_exhausted() ? 0 : id, context.request.collection_name,
                cursor.get_resume_token());
   deduct_elapsed_time(context, origin);

@@ -235,7 +235,8 @@ Task<Status> ShardScan::run_round(Context& context, Dispatcher& dispatcher,
   const bool has_progress = results.empty() || std::ranges::any_of(results, &Status::ok);
   for (std::size_t index = 0; index < results.size(); ++index) {
     Status& result = results[index];
-    streams[index]->has_failed = !result.ok() && result.error().code != ErrorCode::stale_routing;
+    streams[index]->has_failed = !result.ok() && result.error().code != ErrorCode::stale_routing &&
+                                 result.error().code != ErrorCode::stale_users;
     if (result.ok()) continue;
     if (!is_internal_code(result.error().code)) co_return result;
     dispatcher.record_failure(std::move(result).error());

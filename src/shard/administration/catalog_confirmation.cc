@@ -5,6 +5,7 @@
 #include "messages/config_methods.h"
 #include "shard/administration/config_record.h"
 #include "shard/administration/shard_claim.h"
+#include "shard/administration/user_replication.h"
 #include "shard/ownership/catalog.h"
 
 namespace waybill::shard {
@@ -67,6 +68,7 @@ Task<Status> CatalogConfirmation::request_confirmation() {
     co_return co_await log_history_gap("the shard has lost a change of its ranges");
   if (!reply.difference().empty())
     co_return make_error(ErrorCode::shard_behind, "it lacks {}", reply.difference());
+  if (reply.has_users()) CO_RETURN_IF_ERROR(co_await commit_users(context_, reply.users()));
   Status status = co_await commit_confirmation(context_);
   if (!status.ok()) context_.catalog.set_unlogged_confirmation(0);
   co_return status;

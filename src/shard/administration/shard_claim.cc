@@ -2,6 +2,7 @@
 
 #include "messages/shard_record.h"
 #include "shard/administration/config_record.h"
+#include "shard/administration/user_replication.h"
 #include "shard/conversions.h"
 #include "shard/ownership/catalog_changes.h"
 #include "storage/store/range_reader.h"
@@ -69,6 +70,7 @@ messages::ShardCatalog describe_catalog(const LogContext& context,
   description.set_config_set_id(catalog.get_config_set_id());
   description.set_cluster_version(context.replica.get_replica_set().cluster_version());
   description.set_cluster_uuid(context.replica.get_replica_set().cluster_uuid());
+  description.set_users_version(catalog.get_users().get_version());
   std::uint64_t last_operation_id = std::max(migration.id(), migration.last_finished_id());
   std::size_t byte_count = 0;
   for (const auto& [incarnation, collection] : catalog.get_collections()) {
@@ -119,10 +121,13 @@ Task<Result<replication::ReplicaSet>> claim_shard(LogContext& context,
   }
   const WriteBatch::Step step = [&]() -> Status {
     RETURN_IF_ERROR(check_claim(context, request));
-    if (request.has_history()) return stage_catalog_version(write_batch, request);
     const bool is_unused =
         context.catalog.get_config_set_id() == 0 && context.catalog.get_collections().empty();
-    return stage_config_set_id(write_batch, request.config_set_id(), is_unused);
+    RETURN_IF_ERROR(request.has_history()
+                        ? stage_catalog_version(write_batch, request)
+                        : stage_config_set_id(write_batch, request.config_set_id(), is_unused));
+    stage_users(write_batch, request.users());
+    return {};
   };
   CO_RETURN_IF_ERROR(co_await write_batch.commit_step(step));
   CO_RETURN_IF_ERROR(co_await context.replica.join_cluster(

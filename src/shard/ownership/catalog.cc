@@ -52,6 +52,7 @@ Status Catalog::apply_mutation(const Mutation& mutation) {
   if (key.starts_with(collection_tag)) {
     return apply_collection(split_key(collection_tag, key).incarnation, *mutation.value);
   }
+  if (key.starts_with(user_tag)) return users_.apply_mutation(mutation);
   if (key == migration_key) return apply_migration(*mutation.value);
   if (key == config_set_id_key) {
     config_set_id_ = load_little_endian<std::uint64_t>(mutation.value->data());
@@ -98,6 +99,7 @@ Status Catalog::apply_migration(std::string_view value) {
 void Catalog::clear() {
   collections_.clear();
   tombstones_.clear();
+  users_ = {};
   migration_.Clear();
   logged_time_ms_ = 0;
   config_set_id_ = 0;

@@ -9,6 +9,7 @@
 #include "runtime/condition.h"
 #include "shard/ownership/interval_set.h"
 #include "shard/ownership/schema.h"
+#include "shard/ownership/user_copy.h"
 #include "shard/records.pb.h"
 #include "shard/state/log_entry.h"
 
@@ -38,6 +39,7 @@ class Catalog {
   const std::map<IncarnationId, Collection>& get_collections() const { return collections_; }
   bool is_dropped(IncarnationId incarnation) const { return tombstones_.contains(incarnation); }
   const std::set<IncarnationId>& get_tombstones() const { return tombstones_; }
+  const UserCopy& get_users() const { return users_; }
   const MigrationRecord& get_migration() const { return migration_; }
   // True if the shard has joined migration `id` and has not applied its decision.
   bool is_migration_active(std::uint64_t id) const {
@@ -89,6 +91,7 @@ class Catalog {
 
   std::map<IncarnationId, Collection> collections_;
   std::set<IncarnationId> tombstones_;
+  UserCopy users_;
   MigrationRecord migration_;
   std::int64_t logged_time_ms_ = 0;
   std::uint64_t config_set_id_ = 0;

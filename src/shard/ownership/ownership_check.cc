@@ -24,6 +24,7 @@ bool is_owned(const IntervalSet& owned, const KeyAccess& access) {
 
 Verdict check_request(const Catalog& catalog, const messages::RequestHeader& header,
                       const KeyAccess& access) {
+  if (catalog.get_users().is_stale(header.users_version())) return Verdict::stale_users;
   const IncarnationId incarnation{header.incarnation()};
   const Collection* collection = catalog.find_latest_collection(incarnation);
   if (collection == nullptr) {
@@ -109,6 +110,12 @@ Task<Result<const Collection*>> OwnershipCheck::admit_request(const messages::Re
 
 Error OwnershipCheck::describe_refusal(Verdict verdict, const messages::RequestHeader& header) {
   const std::uint64_t incarnation = header.incarnation();
+  if (verdict == Verdict::stale_users) {
+    Error error = make_error(ErrorCode::stale_users, "a revocation has followed users_version={}",
+                             header.users_version());
+    error.detail = options_.replication.initial_set.name();
+    return error;
+  }
   if (verdict == Verdict::dropped) {
     WAYBILL_PROBE(runtime_, "shard_dropped_incarnation_refused");
     stale_rejections_.increment();

@@ -25,7 +25,7 @@ struct KeyAccess {
 
 bool is_owned(const IntervalSet& owned, const KeyAccess& access);
 
-enum class Verdict : std::uint8_t { serve, dropped, stale, behind, fenced, misrouted };
+enum class Verdict : std::uint8_t { serve, dropped, stale, stale_users, behind, fenced, misrouted };
 
 // The version and ownership check.
 Verdict check_request(const Catalog& catalog, const messages::RequestHeader& header,

@@ -7,6 +7,8 @@
 //   "co" incarnation min                          max of an owned interval
 //   "cs"                                          the config service's ReplicaSet.id, ConfigRecord
 //   "ct"                                          logged time in milliseconds
+//   "cu"                                          messages.UserList, without its users
+//   "cu" name                                     messages.UserRecord
 //   "d" incarnation layout document_key           BSON
 //   "f" term write_number fragment_number         a part of the payload of a large write
 //   "i" incarnation layout index_id index_key document_key    length of document_key, 16 bits
@@ -36,6 +38,7 @@ inline constexpr std::string_view migration_key = "cm";
 inline constexpr std::string_view owned_interval_tag = "co";
 inline constexpr std::string_view config_set_id_key = "cs";
 inline constexpr std::string_view logged_time_key = "ct";
+inline constexpr std::string_view user_tag = "cu";
 inline constexpr std::string_view document_tag = "d";
 inline constexpr std::string_view fragment_tag = "f";
 inline constexpr std::string_view index_tag = "i";

@@ -1,10 +1,10 @@
 """A dropped user keeps logging in after the shard that proves the catalog outdated has started.
 
-shard0 is down while the user is dropped. The config members then start on old disks, with shard0
-and without shard1, and the user logs in, as the README's known issue says. Then shard1 starts.
+shard0 is down during a dropUser, which therefore fails with code 262. The config members then start
+on old disks, with shard0 and without shard1, and the user logs in. Then shard1 starts.
 
-Expected (README: "until such a shard starts"; operations.md, "A lost config service"): the login is
-refused. --control starts shard1 together with the other nodes.
+Expected (operations.md, "A lost config service"): the login is refused. --control starts shard1
+together with the other nodes.
 """
 
 import os
@@ -12,7 +12,7 @@ import time
 
 from deployment import SecureDeployment
 from harness import IS_CONTROL, run_case, wait_until
-from recovery_support import call_or_none, restore_data, save_data
+from recovery_support import call_or_none, restore_data, save_data, try_drop_user
 
 
 def read_parcel(deployment, **options):
@@ -36,7 +36,7 @@ def case():
             save_data(member)
             member.start()
         deployment.wait_for_members("config")
-        root.admin.command("dropUser", "application")
+        try_drop_user(root.admin, "application", "shard0")
         time.sleep(1.5)
         root.close()
         for node in deployment.nodes.values():
@@ -48,7 +48,9 @@ def case():
             if IS_CONTROL or node.set_name != "shard1":
                 node.start()
         if not IS_CONTROL:
-            wait_until(lambda: read_parcel(deployment, **application), "the known issue's login")
+            wait_until(
+                lambda: read_parcel(deployment, **application), "the login on the old catalog"
+            )
             for member in deployment.sets["shard1"]:
                 member.start()
         wait_until(

@@ -1,0 +1,81 @@
+// Keeps a command's authorization current. See messages.UserList.
+
+#include "router/auth/auth.h"
+
+namespace waybill::router::auth {
+namespace {
+
+Status check_privilege(const Context& context, security::Privilege privilege,
+                       std::string_view database) {
+  const security::User* user = context.connection.login.get_user();
+  if (user == nullptr) {
+    return make_error(ErrorCode::unauthorized, "Command {} requires authentication",
+                      context.request.name);
+  }
+  if (security::has_privilege(*user, privilege, database)) return {};
+  return make_error(ErrorCode::unauthorized,
+                    "user {} is not authorized on {} to execute command {}",
+                    context.connection.user_name, database, context.request.name);
+}
+
+// Makes the connection's later checks and requests those of the cache's current users.
+void adopt_current_users(Context& context) {
+  Login& login = context.connection.login;
+  const UserCache& users = context.services.users;
+  if (login.unconfirmed && login.unconfirmed->load_count != users.get_load_count()) {
+    if (login.user->user.credential().salt() != login.unconfirmed->salt) login.user.reset();
+    login.unconfirmed.reset();
+  }
+  const bool is_stored =
+      context.services.options.root_user && login.user && login.user->version != 0;
+  login.users_version = is_stored ? users.get_version() : 0;
+}
+
+}  // namespace
+
+void begin_authorization(Context& context) {
+  adopt_current_users(context);
+  context.connection.login.is_command_confirmed = false;
+}
+
+Status authorize(const Context& context, security::Privilege privilege, std::string_view database) {
+  if (!context.services.options.root_user || privilege == security::Privilege::none) return {};
+  RETURN_IF_ERROR(check_privilege(context, privilege, database));
+  context.required_privileges.push_back({privilege, std::string(database)});
+  return {};
+}
+
+Status renew_authorization(Context& context) {
+  const std::uint64_t previous_version = context.connection.login.users_version;
+  adopt_current_users(context);
+  for (const auto& [privilege, database] : context.required_privileges) {
+    Status status = check_privilege(context, privilege, database);
+    if (status.ok()) continue;
+    // Shards must refuse any further request of this command.
+    context.connection.login.users_version = previous_version;
+    return status;
+  }
+  return {};
+}
+
+Task<Status> confirm_authorization(Context& context) {
+  Login& login = context.connection.login;
+  if (login.users_version == 0 || login.is_command_confirmed) co_return {};
+  CO_RETURN_IF_ERROR(co_await context.services.users.refresh(context.get_deadline()));
+  CO_RETURN_IF_ERROR(renew_authorization(context));
+  login.is_command_confirmed = true;
+  co_return {};
+}
+
+Task<Result<bool>> recover_from_stale_users(Context& context, const Error& refusal,
+                                            MonotonicTime deadline) {
+  UserCache& users = context.services.users;
+  const std::uint64_t refused_version = context.connection.login.users_version;
+  WAYBILL_PROBE(context.services.runtime, "router_retried_after_stale_users");
+  if (users.get_version() == refused_version)
+    co_await users.load_from_shard(deadline, refusal.detail);
+  CO_RETURN_IF_ERROR(renew_authorization(context));
+  co_return users.get_version() != refused_version;
+}
+
+}  // namespace waybill::router::auth
