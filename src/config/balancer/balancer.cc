@@ -6,6 +6,7 @@
 #include "config/balancer/boundary_policy.h"
 #include "config/reconciliation/catalog_verifier.h"
 #include "messages/shard_methods.h"
+#include "runtime/executor.h"
 
 namespace waybill::config {
 namespace {
@@ -13,6 +14,8 @@ namespace {
 // Routing versions are remembered this many times per merge_delay.
 constexpr int version_samples_per_delay = 8;
 constexpr std::size_t max_merges_per_round = 64;
+// Of one collection. It also bounds the log entry of a merge.
+constexpr std::size_t max_searched_range_count = 1024;
 
 std::vector<ShardId> list_shards(const Transfer& transfer) {
   std::vector<ShardId> shards{transfer.donor};
@@ -43,23 +46,15 @@ Task<> Balancer::run_rounds() {
     const bool is_busy = transfers_.get_task_count() > 0;
     co_await sleep_for(context_.runtime,
                        is_busy ? options_.round_interval : options_.idle_round_interval);
-    std::erase_if(histories_, [&](const auto& history) {
-      return std::ranges::none_of(catalog.collections, [&](const auto& entry) {
-        return entry.second.get_incarnation() == history.first;
-      });
-    });
-    const bool has_work =
-        catalog.get_available_shards().size() < catalog.shards.size() ||
-        std::ranges::any_of(
-            catalog.collections,
-            [&](const auto& entry) { return is_balancing_enabled(entry.second); });
+    const bool has_work = catalog.get_available_shards().size() < catalog.shards.size() ||
+                          (catalog.cluster.is_balancer_enabled() && !catalog.collections.empty());
     // A move under an outdated catalog would make its shards refuse the current one.
     if (has_work && context_.verifier.is_verified()) co_await run_round();
     if (catalog.cluster.is_balancer_enabled()) ++round_count_;
   }
 }
 
-Task<Balancer::StatisticsByShard> Balancer::collect_statistics() {
+Task<ClusterStatistics> Balancer::collect_statistics() {
   const messages::StatisticsRequest request;
   std::vector<ShardId> shards;
   std::vector<Task<Result<messages::StatisticsReply>>> calls;
@@ -71,38 +66,68 @@ Task<Balancer::StatisticsByShard> Balancer::collect_statistics() {
         context_.shards.call_shard(id, messages::shard_methods::get_statistics, request));
   }
   auto replies = co_await when_all(context_.runtime, std::move(calls));
-  StatisticsByShard statistics;
+  std::map<ShardId, messages::StatisticsReply> statistics;
   for (std::size_t index = 0; index < shards.size(); ++index) {
     if (replies[index].ok()) statistics.emplace(shards[index], std::move(*replies[index]));
   }
-  co_return std::move(statistics);
+  auto build_index = [statistics = std::move(statistics)]() mutable {
+    return ClusterStatistics(std::move(statistics));
+  };
+  co_return co_await run_in_background(context_.runtime, ThreadPool::compute,
+                                       std::move(build_index));
 }
 
 Task<> Balancer::run_round() {
-  const StatisticsByShard statistics = co_await collect_statistics();
-  std::vector<messages::CollectionReference> references;
-  references.reserve(context_.catalog.collections.size());
-  for (const auto& [name, collection] : context_.catalog.collections) {
-    references.push_back(collection.make_reference());
-  }
+  ClusterStatistics statistics = co_await collect_statistics();
+  const CollectionMap& collections = context_.catalog.collections;
+  std::map<IncarnationId, History> former_histories = std::exchange(histories_, {});
   // Collections compete for shards, so they take turns at choosing first.
-  if (references.empty()) co_return;
-  std::ranges::rotate(references, references.begin() + static_cast<std::ptrdiff_t>(
-                                                           round_count_ % references.size()));
-  for (const messages::CollectionReference& reference : references) {
-    co_await yield(context_.runtime);
-    const Result<const Collection*> resolved = resolve_collection(reference, true);
-    if (!resolved.ok()) continue;
-    const Collection& collection = **resolved;
-    const RoutingVersion settled_version = update_version_history(collection);
-    std::vector<ShardReport> reports = make_reports(collection, statistics);
-    update_load_history(collection, reports);
-    const bool is_sharded = collection.record.metadata().is_sharded();
-    start_transfers(collection, plan_draining(options_, is_sharded, reports), true);
-    if (!is_balancing_enabled(collection)) continue;
-    start_transfers(collection, plan_balancing(options_, reports), false);
-    co_await adjust_boundaries(reference, reports, settled_version);
+  const std::string last_name = first_name_;
+  bool has_first = false;
+  for (const bool has_wrapped : {false, true}) {
+    for (std::string name = has_wrapped ? "" : last_name;;) {
+      co_await yield_if_needed(context_.runtime);
+      const auto next = collections.upper_bound(name);
+      if (next == collections.end() || (has_wrapped && next->first > last_name)) break;
+      name = next->first;
+      const Collection& collection = next->second;
+      if (!may_need_change(collection, statistics)) continue;
+      histories_.insert(former_histories.extract(collection.get_incarnation()));
+      if (!std::exchange(has_first, true)) first_name_ = name;
+      if (collection.is_active()) co_await balance_collection(collection, statistics);
+    }
   }
+  destroy_in_background(context_.runtime,
+                        std::pair(std::move(statistics), std::move(former_histories)));
+}
+
+bool Balancer::may_need_change(const Collection& collection,
+                               const ClusterStatistics& statistics) const {
+  const routing::RoutingTable& table = collection.get_table();
+  const std::vector<ShardId> owners = table.get_owners();
+  const auto is_draining = [&](ShardId owner) {
+    const auto record = context_.catalog.shards.find(owner);
+    return record != context_.catalog.shards.end() && record->second.is_draining();
+  };
+  if (std::ranges::any_of(owners, is_draining)) return true;
+  if (!is_balancing_enabled(collection)) return false;
+  const ClusterStatistics::Totals totals = statistics.get_totals(table.get_incarnation());
+  return table.get_range_count() > owners.size() ||
+         totals.operations_per_second > options_.min_load_difference ||
+         totals.document_bytes >
+             std::min(options_.min_size_difference_bytes, options_.max_range_bytes);
+}
+
+Task<> Balancer::balance_collection(const Collection& collection,
+                                    const ClusterStatistics& statistics) {
+  const RoutingVersion settled_version = update_version_history(collection);
+  std::vector<ShardReport> reports = make_reports(collection, statistics);
+  update_load_history(collection, reports);
+  const bool is_sharded = collection.record.metadata().is_sharded();
+  start_transfers(collection, plan_draining(options_, is_sharded, reports), true);
+  if (!is_balancing_enabled(collection)) co_return;
+  start_transfers(collection, plan_balancing(options_, reports), false);
+  co_await adjust_boundaries(collection.make_reference(), reports, settled_version);
 }
 
 RoutingVersion Balancer::update_version_history(const Collection& collection) {
@@ -137,7 +162,7 @@ void Balancer::update_load_history(const Collection& collection,
 }
 
 std::vector<ShardReport> Balancer::make_reports(const Collection& collection,
-                                                const StatisticsByShard& statistics) const {
+                                                const ClusterStatistics& statistics) const {
   const routing::RoutingTable& table = collection.get_table();
   std::vector<ShardReport> reports;
   for (const auto& [id, shard] : context_.catalog.shards) {
@@ -147,15 +172,14 @@ std::vector<ShardReport> Balancer::make_reports(const Collection& collection,
     report.is_draining = shard.is_draining();
     const bool is_owner = table.get_range_count(id) > 0;
     report.is_measured = !is_owner;
-    const auto reply = statistics.find(id);
-    if (reply == statistics.end()) continue;
-    for (const messages::CollectionStatistics& reported : reply->second.collections()) {
-      report.total_bytes += static_cast<double>(reported.document_bytes());
-      if (is_owner && IncarnationId{reported.incarnation()} == table.get_incarnation()) {
-        report.statistics = &reported;
-        report.is_measured = reported.is_size_complete();
-        report.is_load_incomplete = reply->second.is_load_incomplete();
-      }
+    const ClusterStatistics::Shard* answer = statistics.find_shard(id);
+    if (answer == nullptr) continue;
+    report.total_bytes = answer->total_bytes;
+    const auto reported = answer->collections.find(table.get_incarnation());
+    if (is_owner && reported != answer->collections.end()) {
+      report.statistics = reported->second;
+      report.is_measured = report.statistics->is_size_complete();
+      report.is_load_incomplete = answer->reply.is_load_incomplete();
     }
     const bool is_current = !is_owner || ShardVersion{report.statistics->shard_version()} ==
                                              table.get_shard_version(id);
@@ -216,6 +240,11 @@ Task<> Balancer::adjust_boundaries(messages::CollectionReference reference,
       context_.catalog.collections.at(reference.name()).get_table();
   std::vector<std::string> keys;
   std::vector<document::KeyInterval> merges;
+  document::KeyInterval window;
+  if (settled_version != RoutingVersion{}) {
+    window = take_merge_window(table, max_searched_range_count,
+                               histories_[table.get_incarnation()].merge_position);
+  }
   for (const ShardReport& report : reports) {
     if (!report.is_measured ||
         ShardVersion{report.statistics->shard_version()} != table.get_shard_version(report.shard)) {
@@ -224,7 +253,7 @@ Task<> Balancer::adjust_boundaries(messages::CollectionReference reference,
     std::ranges::move(choose_split_keys(options_, table, *report.statistics),
                       std::back_inserter(keys));
     if (settled_version == RoutingVersion{} || !report.is_available) continue;
-    std::ranges::move(choose_merges(options_, table, *report.statistics, settled_version),
+    std::ranges::move(choose_merges(options_, table, *report.statistics, settled_version, window),
                       std::back_inserter(merges));
   }
   std::ranges::sort(keys);

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "config/balancer/cluster_statistics.h"
 #include "config/balancer/placement_policy.h"
 #include "config/context.h"
 
@@ -21,8 +22,6 @@ class Balancer {
   Balancer(const Context& context, std::uint64_t& round_count);
 
  private:
-  using StatisticsByShard = std::map<ShardId, messages::StatisticsReply>;
-
   // What the balancer remembers about an incarnation.
   struct History {
     struct Shard {
@@ -35,17 +34,22 @@ class Balancer {
     std::map<ShardId, Shard> shards;
     // When each of some recent routing versions was current, oldest first.
     std::deque<std::pair<MonotonicTime, RoutingVersion>> versions;
+    // Where the next round searches for ranges to merge.
+    std::string merge_position;
   };
 
   Task<> run_rounds();
-  Task<StatisticsByShard> collect_statistics();
+  Task<ClusterStatistics> collect_statistics();
   Task<> run_round();
+  // False if the collection is too small and too idle for any move, split or merge.
+  bool may_need_change(const Collection& collection, const ClusterStatistics& statistics) const;
+  Task<> balance_collection(const Collection& collection, const ClusterStatistics& statistics);
   // Returns the routing version that was current merge_delay ago, or zero.
   RoutingVersion update_version_history(const Collection& collection);
   // Sets is_load_settled and sustained_load.
   void update_load_history(const Collection& collection, std::vector<ShardReport>& reports);
   std::vector<ShardReport> make_reports(const Collection& collection,
-                                        const StatisticsByShard& statistics) const;
+                                        const ClusterStatistics& statistics) const;
   void start_transfers(const Collection& collection, std::vector<Transfer> transfers,
                        bool is_draining);
   Task<> run_transfer(messages::CollectionReference reference, Transfer transfer, bool is_draining);
@@ -64,7 +68,10 @@ class Balancer {
   const Context& context_;
   const BalancerOptions& options_;
   std::uint64_t& round_count_;
+  // Of the collections that may have needed a change in the last round.
   std::map<IncarnationId, History> histories_;
+  // The collection that has chosen first in the last round.
+  std::string first_name_;
   // The donors and recipients of running transfers.
   std::set<ShardId> busy_shards_;
   TaskGroup transfers_;

@@ -55,10 +55,23 @@ std::vector<std::string> choose_split_keys(const BalancerOptions& options,
   return keys;
 }
 
+document::KeyInterval take_merge_window(const routing::RoutingTable& table, std::size_t range_count,
+                                        std::string& position) {
+  const routing::RangeView first = table.find_range(position);
+  routing::RangeView last = first;
+  table.visit_ranges(first.min, document::key_space_max, [&](const routing::RangeView& range) {
+    last = range;
+    return --range_count > 0;
+  });
+  position = last.max == document::key_space_max ? document::key_space_min : last.min;
+  return {std::string(first.min), std::string(last.max)};
+}
+
 std::vector<document::KeyInterval> choose_merges(const BalancerOptions& options,
                                                  const routing::RoutingTable& table,
                                                  const messages::CollectionStatistics& statistics,
-                                                 RoutingVersion settled_version) {
+                                                 RoutingVersion settled_version,
+                                                 const document::KeyInterval& window) {
   const std::uint64_t max_bytes = options.max_range_bytes / merged_size_divisor;
   std::vector<document::KeyInterval> merges;
   const auto& segments = statistics.segments();
@@ -71,7 +84,9 @@ std::vector<document::KeyInterval> choose_merges(const BalancerOptions& options,
       bytes += next->document_bytes();
       sparse.max = next->interval().max();
     }
-    if (bytes <= max_bytes) add_mergeable_runs(table, sparse, settled_version, merges);
+    if (bytes > max_bytes || !sparse.overlaps(window)) continue;
+    add_mergeable_runs(table, {std::max(sparse.min, window.min), std::min(sparse.max, window.max)},
+                       settled_version, merges);
   }
   return merges;
 }

@@ -17,11 +17,17 @@ std::vector<std::string> choose_split_keys(const BalancerOptions& options,
                                            const routing::RoutingTable& table,
                                            const messages::CollectionStatistics& statistics);
 
-// Returns runs of two or more adjacent ranges of the shard that hold next to no data and have not
-// changed after `settled_version`.
+// Returns the keys of up to `range_count` ranges from the one that contains `position`. Advances
+// `position` to the last of them, or after the table's last range to its first.
+document::KeyInterval take_merge_window(const routing::RoutingTable& table, std::size_t range_count,
+                                        std::string& position);
+
+// Returns runs of two or more adjacent ranges of the shard within `window` that hold next to no
+// data and have not changed after `settled_version`.
 std::vector<document::KeyInterval> choose_merges(const BalancerOptions& options,
                                                  const routing::RoutingTable& table,
                                                  const messages::CollectionStatistics& statistics,
-                                                 RoutingVersion settled_version);
+                                                 RoutingVersion settled_version,
+                                                 const document::KeyInterval& window = {});
 
 }  // namespace waybill::config

@@ -39,5 +39,17 @@ TEST_F(BoundaryPolicyTest, MergesOnlyEmptyNeighboursThatHaveSettled) {
   EXPECT_EQ(choose_merges({}, get_table(), statistics, RoutingVersion{2}), (Intervals{{"b", "d"}}));
 }
 
+TEST_F(BoundaryPolicyTest, SuccessiveWindowsCoverEveryPairOfNeighbours) {
+  commit_plan(plan_split(get_collection(), Keys{"a", "b", "c", "d"}));
+  std::string position;
+  const std::string end(document::key_space_max);
+  for (const document::KeyInterval& expected : Intervals{{"", "c"}, {"b", end}, {"", "c"}}) {
+    EXPECT_EQ(take_merge_window(get_table(), 3, position), expected);
+  }
+  EXPECT_EQ(
+      choose_merges({}, get_table(), make_statistics({0, 0, 0, 0}), RoutingVersion{2}, {"b", "d"}),
+      (Intervals{{"b", "d"}}));
+}
+
 }  // namespace
 }  // namespace waybill::config

@@ -6,6 +6,30 @@
 #include "document/json.h"
 
 namespace waybill::config {
+namespace {
+
+void add_to_indexes(Catalog& catalog, const Collection& collection) {
+  if (collection.record.state() == CollectionRecord::RENAMING)
+    catalog.renaming_names.insert(collection.get_name());
+  for (const ShardId owner : collection.get_table().get_owners())
+    catalog.range_counts[owner] += collection.get_table().get_range_count(owner);
+}
+
+void remove_from_indexes(Catalog& catalog, const Collection& collection) {
+  catalog.renaming_names.erase(collection.get_name());
+  for (const ShardId owner : collection.get_table().get_owners())
+    catalog.range_counts.at(owner) -= collection.get_table().get_range_count(owner);
+}
+
+void remove_collection(Catalog& catalog, const std::string& name,
+                       std::vector<Collection>& removed) {
+  auto entry = catalog.collections.extract(name);
+  if (entry.empty()) return;
+  remove_from_indexes(catalog, entry.mapped());
+  removed.push_back(std::move(entry.mapped()));
+}
+
+}  // namespace
 
 document::ShardKeyPattern Collection::parse_shard_key() const {
   return document::ShardKeyPattern::parse(document::DocumentView(record.metadata().shard_key()))
@@ -17,18 +41,24 @@ std::string Collection::format_bound(std::string_view bound) const {
   return decoded.ok() ? document::to_json(document::DocumentView(*decoded)) : to_hex(bound);
 }
 
-void Catalog::apply_change(const CatalogChange& change) {
+std::vector<Collection> Catalog::apply_change(const CatalogChange& change) {
+  std::vector<Collection> removed;
   if (change.has_cluster()) cluster = change.cluster();
   collections.merge(staged_collections);
   for (const CollectionChange& changed : change.collections()) {
     const std::string& name = changed.record().metadata().name();
     if (changed.delta().has_metadata()) {
-      collections.insert_or_assign(name, Collection{changed.record(), RangeMap(changed.delta())});
+      remove_collection(*this, name, removed);
+      const auto added =
+          collections.emplace(name, Collection{changed.record(), RangeMap(changed.delta())});
+      add_to_indexes(*this, added.first->second);
       continue;
     }
     Collection& collection = collections.at(name);
+    remove_from_indexes(*this, collection);
     collection.record = changed.record();
     if (changed.has_delta()) collection.ranges.apply_delta(changed.delta());
+    add_to_indexes(*this, collection);
   }
   for (const auto& shard : change.shards()) shards[ShardId{shard.id()}] = shard;
   for (const auto& database : change.databases()) databases[database.name()] = database;
@@ -40,12 +70,14 @@ void Catalog::apply_change(const CatalogChange& change) {
   }
   for (const auto& user : change.users()) users[user.name()] = user;
 
-  for (const std::string& name : change.removed_collections()) collections.erase(name);
+  for (const std::string& name : change.removed_collections())
+    remove_collection(*this, name, removed);
   for (const std::uint32_t id : change.removed_shards()) shards.erase(ShardId{id});
   for (const std::string& name : change.removed_databases()) databases.erase(name);
   for (const std::uint64_t id : change.removed_migrations()) migrations.erase(MigrationId{id});
   for (const std::string& name : change.removed_users()) users.erase(name);
   if (cluster.staging_id() != 0 && shards.empty()) staged_collections.swap(collections);
+  return removed;
 }
 
 const Collection* Catalog::find_collection(std::string_view name) const {
@@ -94,11 +126,8 @@ const MigrationRecord* Catalog::find_unfinished_migration(ShardId shard) const {
 }
 
 std::size_t Catalog::count_owned_ranges(ShardId shard) const {
-  std::size_t range_count = 0;
-  for (const auto& [name, collection] : collections) {
-    range_count += collection.get_table().get_range_count(shard);
-  }
-  return range_count;
+  const auto found = range_counts.find(shard);
+  return found == range_counts.end() ? 0 : found->second;
 }
 
 std::vector<ShardId> Catalog::get_available_shards() const {

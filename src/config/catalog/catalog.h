@@ -14,6 +14,7 @@
 #include "document/shard_key_pattern.h"
 #include "messages/collection_metadata.h"
 #include "messages/config.pb.h"
+#include "runtime/scheduler.h"
 
 namespace waybill::config {
 
@@ -38,10 +39,24 @@ struct Collection {
   RangeMap ranges;
 };
 
+// Collections by name. A pass over all of them takes too long for one turn of the loop, so
+// recurring work uses a CollectionScan or one of the Catalog's indexes.
+struct CollectionMap : std::map<std::string, Collection, std::less<>> {
+  // Reports the pass as work, so that it takes time in the simulator too.
+  const_iterator begin() const {
+    if (scheduler != nullptr) scheduler->should_yield(size());
+    return map::begin();
+  }
+  const_iterator end() const { return map::end(); }
+
+  Scheduler* scheduler = nullptr;
+};
+
 // The committed catalog, except for the session marks, which stay on disk. Pointers into it are
 // valid until the next change, so never across a suspension.
 struct Catalog {
-  void apply_change(const CatalogChange& change);
+  // Returns the collections that the change has removed or replaced.
+  std::vector<Collection> apply_change(const CatalogChange& change);
 
   const Collection* find_collection(std::string_view name) const;
   // Returns null unless `incarnation` is the name's current one.
@@ -51,6 +66,12 @@ struct Catalog {
     // '/' follows '.' in ASCII.
     return std::ranges::subrange(collections.lower_bound(database + '.'),
                                  collections.lower_bound(database + '/'));
+  }
+  // Returns the entries of `collections` in the state RENAMING.
+  auto find_renaming_collections() const {
+    return renaming_names | std::views::transform([this](const std::string& name) -> const auto& {
+             return *collections.find(name);
+           });
   }
   // Fails with stale_routing if the reference is outdated.
   Result<const Collection*> resolve_collection(
@@ -66,10 +87,13 @@ struct Catalog {
   std::vector<ShardId> get_available_shards() const;
 
   ClusterRecord cluster;
-  std::map<std::string, Collection, std::less<>> collections;
+  CollectionMap collections;
   // Has the collections instead while cluster.staging_id is set and `shards` is empty, so that
   // nothing uses a part of a recovered catalog.
-  std::map<std::string, Collection, std::less<>> staged_collections;
+  CollectionMap staged_collections;
+  // Indexes of both. No staged collection is being renamed.
+  std::set<std::string> renaming_names;
+  std::map<ShardId, std::size_t> range_counts;
   std::map<ShardId, messages::ShardRecord> shards;
   std::map<std::string, messages::DatabaseRecord, std::less<>> databases;
   std::map<MigrationId, MigrationRecord> migrations;

@@ -6,6 +6,7 @@
 #include "config/catalog/catalog_storage.h"
 #include "config/catalog/migration_history.h"
 #include "config/commands/command_records.h"
+#include "runtime/executor.h"
 
 namespace waybill::config {
 
@@ -39,6 +40,7 @@ Task<Status> CatalogLog::prepare_linearizable_read(MonotonicTime deadline) {
 
 Task<Status> CatalogLog::load_state() {
   CO_ASSIGN_OR_RETURN(catalog_, co_await load_catalog(store_));
+  catalog_.collections.scheduler = &runtime_.get_scheduler();
   changed_.notify_all();
   co_return Status();
 }
@@ -52,7 +54,9 @@ Task<Status> CatalogLog::apply_entry(const replication::Entry& entry) {
   CO_RETURN_IF_ERROR(check_format_version(change.cluster()));
   store_.apply(make_write_batch(catalog_, change),
                {entry.position.index, to_underlying(entry.position.term), entry.position.time});
-  catalog_.apply_change(change);
+  std::vector<Collection> removed = catalog_.apply_change(change);
+  if (!removed.empty()) destroy_in_background(runtime_, std::move(removed));
+  for (Listener& listener : listeners_) listener.observe_change(change);
   has_uncommitted_change_ = false;
   changed_.notify_all();
   co_return Status();

@@ -16,10 +16,21 @@ class CatalogLog final : private replication::StateMachine {
   // Called with true when this member becomes primary, and with false when it no longer is.
   using RoleListener = std::function<void(bool is_primary)>;
 
+  // Learns of each change when it has been applied.
+  class Listener : public ListHook<> {
+   public:
+    virtual void observe_change(const CatalogChange& change) = 0;
+
+   protected:
+    ~Listener() = default;
+  };
+
   CatalogLog(Runtime& runtime, replication::Options options, rpc::Server& server,
              storage::Store& store, RoleListener role_listener);
 
   const Catalog& get_catalog() const { return catalog_; }
+  // Until the listener is destroyed.
+  void add_listener(Listener& listener) { listeners_.push_back(listener); }
   void record_reachability(ShardId shard, bool is_reachable) {
     if (is_reachable) {
       catalog_.unreachable_shards.erase(shard);
@@ -98,6 +109,7 @@ class CatalogLog final : private replication::StateMachine {
   RoleListener role_listener_;
   Duration confirmation_timeout_;
   Catalog catalog_;
+  IntrusiveList<Listener> listeners_;
   bool has_uncommitted_change_ = false;
   // The monotonic time that corresponds to logged time zero in this term.
   MonotonicTime logged_time_origin_;

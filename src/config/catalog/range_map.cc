@@ -41,6 +41,13 @@ void RangeMap::index_ranges(const RoutingDelta& delta) {
   }
 }
 
+bool RangeMap::has_more_changes_than(std::size_t range_count, RoutingVersion version) const {
+  if (ranges_by_version_.size() <= range_count) return false;
+  auto range = ranges_by_version_.rbegin();
+  for (; range_count > 0 && range->first > version; --range_count) ++range;
+  return range->first > version;
+}
+
 RoutingDelta RangeMap::make_delta_since(RoutingVersion version) const {
   std::vector<std::string_view> lower_bounds;
   for (auto range = ranges_by_version_.lower_bound({get_successor(version), ""});

@@ -32,6 +32,9 @@ class RangeMap {
   // Requires a valid delta that continues the table.
   void apply_delta(const routing::RoutingDelta& delta);
 
+  // Whether more than `range_count` ranges are above `version`. Takes time proportional to that
+  // count.
+  bool has_more_changes_than(std::size_t range_count, RoutingVersion version) const;
   // Requires `version` to be at least the key version. Takes time proportional to the result.
   routing::RoutingDelta make_delta_since(RoutingVersion version) const;
   // Returns the longest delta to the current version that has at most `max_range_count` ranges.

@@ -166,8 +166,7 @@ Status check_database_case(const Catalog& catalog, std::string_view database) {
   };
   for (const auto& [name, record] : catalog.databases) RETURN_IF_ERROR(check_name(name));
   // A rename creates its target's database when it ends.
-  for (const auto& [name, collection] : catalog.collections) {
-    if (collection.record.state() != CollectionRecord::RENAMING) continue;
+  for (const auto& [name, collection] : catalog.find_renaming_collections()) {
     RETURN_IF_ERROR(
         check_name(messages::get_database_part(collection.record.rekeyed_metadata().name())));
   }

@@ -215,7 +215,7 @@ Plan add_origin(Plan plan, const messages::BackupOrigin& origin) {
 
 Plan plan_drop(const Catalog& catalog, const messages::DropCollectionRequest& request) {
   // The target that a rename replaces is listed until the rename is complete.
-  for (const auto& [name, source] : catalog.collections) {
+  for (const auto& [name, source] : catalog.find_renaming_collections()) {
     const messages::CollectionSummary* replaced = find_replaced_collection(source.record);
     if (replaced != nullptr && replaced->metadata().incarnation() == request.incarnation())
       RETURN_IF_ERROR(require_active(source));
@@ -237,7 +237,7 @@ Plan plan_database_drop(const Catalog& catalog, const std::string& database,
                         IncarnationId last_incarnation) {
   CatalogChange change;
   // The target that a rename replaces is listed until the rename is complete.
-  for (const auto& [name, source] : catalog.collections) {
+  for (const auto& [name, source] : catalog.find_renaming_collections()) {
     const messages::CollectionSummary* replaced = find_replaced_collection(source.record);
     if (replaced != nullptr &&
         messages::get_database_part(replaced->metadata().name()) == database &&

@@ -1,6 +1,7 @@
 #include "config/commands/read_service.h"
 
 #include "config/catalog/catalog_changes.h"
+#include "config/catalog/collection_scan.h"
 #include "config/commands/cluster_plans.h"
 #include "config/commands/index_plans.h"
 #include "config/commands/rename_plans.h"
@@ -22,9 +23,8 @@ Counter& get_request_counter(Runtime& runtime, std::string_view labels) {
                                            labels);
 }
 
-void add_summary(messages::CollectionSummary summary,
-                 const messages::ListCollectionsRequest& request,
-                 messages::ListCollectionsReply& reply) {
+messages::CollectionSummary shorten_summary(messages::CollectionSummary summary,
+                                            const messages::ListCollectionsRequest& request) {
   // One collection's definitions can take megabytes, so those of many would not fit in a reply.
   if (request.name().empty()) {
     summary.clear_building_indexes();
@@ -33,7 +33,7 @@ void add_summary(messages::CollectionSummary summary,
       index.clear_specification();
     }
   }
-  *reply.add_collections() = std::move(summary);
+  return summary;
 }
 
 // Fails if a stream has reached a time before the config service's first entry. Its token is then
@@ -61,7 +61,8 @@ ReadService::ReadService(const Context& context, rpc::Server& server)
       full_request_count_(get_request_counter(context.runtime, R"(kind="full")")),
       reply_bytes_(context.runtime.get_metrics().get_counter("waybill_routing_reply_bytes_total",
                                                              "Bytes of the replies with maps")),
-      large_reply_mutex_(context.runtime) {
+      large_reply_mutex_(context.runtime),
+      large_deltas_(context.runtime, context.catalog, [this] { return get_catalog_time(); }) {
   server.register_handler(methods::get_routing,
                           [this](auto&& request) { return get_routing(request); });
   server.register_handler(methods::list_collections,
@@ -104,9 +105,22 @@ Task<Result<routing::RoutingReply>> ReadService::get_routing(
     is_full_map =
         is_replaced || known < RoutingPosition{table->get_incarnation(),
                                                RoutingVersion{table->get_metadata().key_version()}};
-    const std::string& delta =
-        context_.catalog.collections.at(request.name())
-            .ranges.encode_delta_since(is_full_map ? RoutingVersion{} : known.version);
+    const Collection& collection = context_.catalog.collections.at(request.name());
+    const RoutingVersion from_version = is_full_map ? RoutingVersion{} : known.version;
+    if (LargeDeltaEncoder::is_large(collection.ranges, from_version)) {
+      large_reply_lock.reset();
+      const auto encoding = co_await large_deltas_.encode_delta(collection, from_version);
+      if (encoding == nullptr) {
+        reply.Clear();
+        continue;
+      }
+      large_reply_lock.emplace(co_await large_reply_mutex_.lock());
+      co_await yield(context_.runtime);
+      reply.set_delta(encoding->bytes);
+      reply.set_catalog_time(to_underlying(encoding->catalog_time));
+      break;
+    }
+    const std::string& delta = collection.ranges.encode_delta_since(from_version);
     if (delta.size() < large_reply_bytes || large_reply_lock) {
       reply.set_delta(delta);
       break;
@@ -115,7 +129,7 @@ Task<Result<routing::RoutingReply>> ReadService::get_routing(
     co_await yield(context_.runtime);
     reply.Clear();
   }
-  reply.set_catalog_time(to_underlying(context_.log.get_store().get_applied_position().time));
+  if (reply.catalog_time() == 0) reply.set_catalog_time(to_underlying(get_catalog_time()));
   (is_full_map ? full_request_count_ : delta_request_count_).increment();
   reply_bytes_.increment(reply.ByteSizeLong());
   co_return std::move(reply);
@@ -130,31 +144,45 @@ Task<Result<messages::ListCollectionsReply>> ReadService::list_collections(
     CO_RETURN_IF_ERROR(
         co_await wait_until_readable(request.name(), request.waits_for_index_change()));
   }
-  const auto is_selected = [&](std::string_view database) {
-    return request.database().empty() || request.database() == database;
+  const std::string database(request.name().empty() ? request.database()
+                                                    : messages::get_database_part(request.name()));
+  const std::string prefix = database.empty() ? "" : database + '.';
+  std::map<std::string, messages::CollectionSummary> summaries;
+  const auto update_summary = [&](const std::string& name) {
+    summaries.erase(name);
+    if (find_table(name) == nullptr) return;
+    summaries[name] = shorten_summary(summarize_collection(catalog.collections.at(name)), request);
   };
-  const auto is_listed = [&](std::string_view name) {
-    return is_selected(messages::get_database_part(name)) &&
-           (request.name().empty() || request.name() == name);
-  };
+  if (request.name().empty()) {
+    replication::Replica& replica = context_.log.get_replica();
+    CO_ASSIGN_OR_RETURN(const replication::Term term, replica.check_primary());
+    CollectionScan scan(context_.log, prefix);
+    while (const std::optional<std::string> name = scan.take_next_name()) {
+      update_summary(*name);
+      co_await yield_if_needed(context_.runtime);
+    }
+    CO_ASSIGN_OR_RETURN(const replication::Term last_term, replica.check_primary());
+    if (last_term != term) co_return make_error(ErrorCode::unavailable, "the term has changed");
+  } else {
+    update_summary(request.name());
+  }
+  for (const auto& [source_name, source] : catalog.find_renaming_collections()) {
+    const messages::CollectionSummary* replaced = find_replaced_collection(source.record);
+    if (replaced == nullptr) continue;
+    const std::string& name = replaced->metadata().name();
+    if (request.name().empty() ? name.starts_with(prefix) : name == request.name())
+      summaries.try_emplace(name, shorten_summary(*replaced, request));
+  }
   messages::ListCollectionsReply reply;
   reply.set_last_incarnation(catalog.cluster.last_incarnation());
-  for (const auto& [name, collection] : catalog.collections) {
-    if (is_listed(name) && collection.is_visible()) {
-      add_summary(summarize_collection(collection), request, reply);
-    }
-    const messages::CollectionSummary* replaced = find_replaced_collection(collection.record);
-    if (replaced != nullptr && is_listed(replaced->metadata().name()) &&
-        find_table(replaced->metadata().name()) == nullptr) {
-      add_summary(*replaced, request, reply);
-    }
-  }
-  auto& summaries = *reply.mutable_collections();
-  std::sort(summaries.pointer_begin(), summaries.pointer_end(), [](auto* left, auto* right) {
-    return left->metadata().name() < right->metadata().name();
-  });
-  for (const auto& [name, database] : catalog.databases) {
-    if (is_selected(name)) *reply.add_databases() = database;
+  const auto [first, end] = database.empty()
+                                ? std::pair(catalog.databases.begin(), catalog.databases.end())
+                                : catalog.databases.equal_range(database);
+  for (const auto& [name, record] : std::ranges::subrange(first, end))
+    *reply.add_databases() = record;
+  while (!summaries.empty()) {
+    *reply.add_collections() = std::move(summaries.extract(summaries.begin()).mapped());
+    co_await yield_if_needed(context_.runtime);
   }
   co_return std::move(reply);
 }
@@ -244,6 +272,10 @@ Task<> ReadService::wait_for_minimum_position(const routing::RoutingRequest& req
     if (table == nullptr || table->get_position() >= minimum) break;
     has_time_left = co_await context_.log.wait_for_change(deadline);
   }
+}
+
+HybridTime ReadService::get_catalog_time() const {
+  return context_.log.get_store().get_applied_position().time;
 }
 
 const routing::RoutingTable* ReadService::find_table(std::string_view name) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "config/catalog/large_delta_encoder.h"
 #include "config/context.h"
 #include "messages/changes.pb.h"
 #include "rpc/server.h"
@@ -26,6 +27,7 @@ class ReadService {
   // The caller must read the catalog before it suspends again.
   Task<Status> wait_until_readable(std::string_view name, bool waits_for_index_change = false);
   Task<> wait_for_minimum_position(const routing::RoutingRequest& request);
+  HybridTime get_catalog_time() const;
   const routing::RoutingTable* find_table(std::string_view name) const;
 
   const Context& context_;
@@ -34,6 +36,7 @@ class ReadService {
   Counter& reply_bytes_;
   // Lets one large reply through per turn of the loop, so that heartbeats pass between them.
   Mutex large_reply_mutex_;
+  LargeDeltaEncoder large_deltas_;
 };
 
 }  // namespace waybill::config

@@ -46,9 +46,8 @@ Plan plan_rename(const Catalog& catalog, const messages::RenameCollectionRequest
 }
 
 Status require_no_rename_to(const Catalog& catalog, std::string_view name) {
-  for (const auto& [source_name, collection] : catalog.collections) {
-    if (collection.record.state() == CollectionRecord::RENAMING &&
-        collection.record.rekeyed_metadata().name() == name) {
+  for (const auto& [source_name, collection] : catalog.find_renaming_collections()) {
+    if (collection.record.rekeyed_metadata().name() == name) {
       return make_deferral("{} is being renamed to {}", source_name, name);
     }
   }

@@ -1,5 +1,6 @@
 #include "config/operations/collection_coordinator.h"
 
+#include "config/catalog/collection_scan.h"
 #include "config/commands/collection_plans.h"
 #include "config/commands/index_plans.h"
 #include "config/commands/range_plans.h"
@@ -48,9 +49,6 @@ CollectionCoordinator::CollectionCoordinator(const Context& context)
       tombstone_commits_(context),
       removal_commits_(context),
       tasks_(context.runtime) {
-  for (const auto& [name, collection] : context.catalog.collections) {
-    if (!collection.is_active()) WAYBILL_PROBE(context.runtime, "config_operation_resumed");
-  }
   tasks_.spawn(run_dispatch());
   tasks_.spawn(marks_.run_expiry());
   tasks_.spawn(marks_.run_copies());
@@ -66,15 +64,30 @@ const Collection* CollectionCoordinator::find_collection_at(const Step& step) co
   return collection != nullptr && get_step(*collection) == step ? collection : nullptr;
 }
 
+bool CollectionCoordinator::update_step(const std::string& name) {
+  const auto running = steps_.find(name);
+  if (running != steps_.end()) {
+    if (find_collection_at(running->second.step) != nullptr) return false;
+    steps_.erase(running);
+  }
+  const Collection* collection = context_.catalog.find_collection(name);
+  if (collection == nullptr ||
+      (collection->is_active() && !has_suspended_index(collection->record.metadata()))) {
+    return false;
+  }
+  const Step step = get_step(*collection);
+  steps_.try_emplace(name, context_.runtime, step).first->second.task.spawn(run_step(step));
+  return true;
+}
+
 Task<> CollectionCoordinator::run_dispatch() {
+  CollectionScan scan(context_.log);
+  const std::uint64_t first_version = context_.catalog.cluster.history().version();
   while (true) {
-    std::erase_if(steps_, [&](const auto& entry) { return !find_collection_at(entry.first); });
-    for (const auto& [name, collection] : context_.catalog.collections) {
-      if (collection.is_active() && !has_suspended_index(collection.record.metadata())) continue;
-      std::unique_ptr<TaskGroup>& group = steps_[get_step(collection)];
-      if (group) continue;
-      group = std::make_unique<TaskGroup>(context_.runtime);
-      group->spawn(run_step(get_step(collection)));
+    while (const std::optional<std::string> name = scan.take_next_name()) {
+      if (update_step(*name) && context_.catalog.cluster.history().version() == first_version)
+        WAYBILL_PROBE(context_.runtime, "config_operation_resumed");
+      co_await yield_if_needed(context_.runtime);
     }
     for (const UncollectedMarks& source : context_.catalog.cluster.uncollected_marks()) {
       if (collected_sources_.insert(get_source_key(source)).second) {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <memory>
 #include <optional>
 #include <set>
 #include <string>
@@ -33,10 +32,19 @@ class CollectionCoordinator {
     auto operator<=>(const Step&) const = default;
   };
 
+  struct RunningStep {
+    RunningStep(Runtime& runtime, Step started) : step(std::move(started)), task(runtime) {}
+
+    Step step;
+    TaskGroup task;
+  };
+
   static Step get_step(const Collection& collection);
   // Returns the collection if it is still at `step`.
   const Collection* find_collection_at(const Step& step) const;
 
+  // Cancels the step that the collection `name` has left. Returns true if it starts another.
+  bool update_step(const std::string& name);
   Task<> run_dispatch();
   Task<> run_step(Step step);
   // These require find_collection_at(step) when they start.
@@ -68,7 +76,8 @@ class CollectionCoordinator {
   // Change streams take an entry with both a record and a removal for a rename.
   GroupCommit tombstone_commits_;
   GroupCommit removal_commits_;
-  std::map<Step, std::unique_ptr<TaskGroup>> steps_;
+  // By collection.
+  std::map<std::string, RunningStep> steps_;
   // The incarnations whose marks a task is collecting.
   std::set<std::pair<std::uint64_t, std::string>> collected_sources_;
   TaskGroup tasks_;
