@@ -35,6 +35,8 @@ The files describe the code at the time of the decision. [bugs/](bugs) has one w
 
 ## Replication
 
+- [No loss without consent](consent_to_loss.md)
+- [The cluster's UUID and version](cluster_identity.md)
 - [Few syncs and few messages per write](group_commit.md)
 - [Shipping the log as a stream](log_shipping.md)
 - [Leases, failover time and idle sets](leases.md)
@@ -98,6 +100,7 @@ The files describe the code at the time of the decision. [bugs/](bugs) has one w
 
 ## Measurements
 
+- [Where the time goes at the full size](where_the_time_goes.md)
 - [Baseline](baseline.md)
 - [The fewest CPUs: results and what is still missing](fewest_cpus.md)
 - [The tail at 70% load](tail_latency.md)
