@@ -15,8 +15,12 @@ constexpr std::uint64_t max_entry_bytes = 2 * work_sizes::slice_bytes;
 Result<std::uint64_t> Ballast::measure_free_bytes() {
   const std::scoped_lock lock(mutex_);
   ASSIGN_OR_RETURN(const std::uint64_t free_bytes, file_system_.get_free_bytes(directory_));
-  usable_bytes_ = free_bytes + measure_file();
-  has_ample_space_ = free_bytes >= 2 * min_free_bytes;
+  const std::uint64_t file_bytes = measure_file();
+  // A quota keeps the file from growing, whatever the disk has free.
+  const bool cannot_grow = file_bytes > 0 && file_bytes < min_bytes;
+  const std::uint64_t usable_free_bytes = cannot_grow ? 0 : free_bytes;
+  usable_bytes_ = usable_free_bytes + file_bytes;
+  has_ample_space_ = usable_free_bytes >= 2 * min_free_bytes;
   return free_bytes;
 }
 

@@ -20,6 +20,8 @@ class ContendedDisk final : public FileSystem {
     return {};
   }
 
+  void set_free_bytes(std::uint64_t byte_count) { free_bytes_ = byte_count; }
+
   Result<std::unique_ptr<File>> open_file(const std::string& /*path*/, OpenMode /*mode*/) override {
     return std::unique_ptr<File>(std::make_unique<BallastFile>(*this));
   }
@@ -100,6 +102,17 @@ TEST_P(BallastTest, TheLogLimitEndsWhileAnEntryStillFitsBesideTheElectionShare) 
   while (ballast_.find_log_limit() > 0) ASSERT_TRUE(write_block());
   EXPECT_TRUE(ballast_.is_log_limit_reduced());
   EXPECT_NEAR(ballast_.measure_file(), 1536 * kibibyte, 32 * kibibyte);
+}
+
+TEST_P(BallastTest, FreeBytesCountOnlyOnceTheFileHasGrownAgain) {
+  const auto write = [&] { return disk_.allocate_block(direct_io_alignment); };
+  ASSERT_TRUE(ballast_.run_write(direct_io_alignment, Ballast::Priority::log, write).ok());
+  disk_.set_free_bytes(gibibyte);
+  ASSERT_TRUE(ballast_.measure_free_bytes().ok());
+  EXPECT_NE(ballast_.find_log_limit(), std::nullopt);
+  ballast_.restore_released_bytes();
+  ASSERT_TRUE(ballast_.measure_free_bytes().ok());
+  EXPECT_EQ(ballast_.find_log_limit(), std::nullopt);
 }
 
 INSTANTIATE_TEST_SUITE_P(FileSystems, BallastTest, testing::Bool());
