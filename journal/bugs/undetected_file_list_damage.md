@@ -10,13 +10,13 @@
 ## On a stopped member
 
 A wrong length in the last records opened an older state without a report, and RocksDB deleted the newer table files. Replication treated that as an old
-disk, which is safe only for one member at a time. Before it opens, the engine now tests whether the checksum of the seemingly incomplete record matches a
-shorter length. That proves damage, because a crash leaves only a prefix. The member then keeps its files and its log until it is repaired.
+disk, which is safe only for one member at a time. The engine now opens the older state only [if the log continues from it](torn_manifest_append_stops_set.md).
+Otherwise the member keeps its files and its log until it is repaired.
 
 **Tests.** `RocksDbFaultTest.AnInvertedByteOfTheManifestDoesNotOpenAnOlderState`, and
 `tests/regressions/storage/damaged_manifest_length_opens_older_state.py`.
 
-A MANIFEST whose end is truncated or zeroed still looks like a crash, and gives an older state. The member replays its log, or rebuilds.
+A MANIFEST that is truncated exactly between two records still gives an older state unchecked. The member replays its log, or rebuilds.
 
 ## A compaction of a file with a wrong range
 

@@ -8,6 +8,7 @@
 #include "node/cluster_follower.h"
 #include "node/monitor.h"
 #include "node/version.h"
+#include "replication/log/log_check.h"
 #include "router/router.h"
 #include "shard/shard_server.h"
 
@@ -64,8 +65,11 @@ Status Node::start_member(storage::EngineFactory engine_factory) {
   RETURN_IF_ERROR(adopt_cluster(identity_, directory_cluster_));
   server_->register_handler(messages::get_node_status_method,
                             [this](auto&& /*request*/) { return describe_node(); });
-  ASSIGN_OR_RETURN(store_, storage::Store::open(runtime_, settings_.data_directory + "/store",
-                                                std::move(engine_factory), settings_.storage));
+  ASSIGN_OR_RETURN(store_,
+                   storage::Store::open(runtime_, settings_.data_directory + "/store",
+                                        std::move(engine_factory), settings_.storage,
+                                        replication::make_log_check(runtime_.get_file_system(),
+                                                                    make_replication_options())));
   if (settings_.role == Role::shard) {
     shard::Options options = settings_.shard;
     options.replication = make_replication_options();

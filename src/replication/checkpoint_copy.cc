@@ -141,8 +141,10 @@ Task<Result<Reply>> CheckpointCopy::call_source(rpc::Method<Request, Reply> meth
 }
 
 Task<Result<LogPosition>> CheckpointCopy::request_checkpoint(const std::string& member_name,
-                                                             LogIndex minimum_index) {
+                                                             LogIndex minimum_index,
+                                                             bool accepts_diverged_source) {
   CheckpointRequest request;
+  request.set_accepts_diverged_source(accepts_diverged_source);
   request.set_member_name(member_name);
   request.set_minimum_index(minimum_index);
   request.set_checkpoint_id(checkpoint_id_);

@@ -32,7 +32,10 @@ class CheckpointCopy {
 
   // Asks the source to create a checkpoint of at least `minimum_index`.
   Task<Result<LogPosition>> request_checkpoint(const std::string& member_name,
-                                               LogIndex minimum_index);
+                                               LogIndex minimum_index,
+                                               bool accepts_diverged_source = false);
+  // See CheckpointManifest.
+  bool may_have_diverged() const { return manifest_.may_have_diverged(); }
   // On success, the directory holds exactly the checkpoint's files, each synced.
   Task<Status> copy_files();
   // Suspends until the source would keep the entries after the staged index without this copy.

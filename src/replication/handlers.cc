@@ -183,10 +183,14 @@ Task<Result<IndexReply>> serve_commit_index(LocalMember& member, const CommitReq
 
 Task<Result<CheckpointManifest>> serve_checkpoint(LocalMember& member,
                                                   const CheckpointRequest& request) {
-  if (member.get_consensus().get_core().may_have_diverged()) {
+  const bool may_have_diverged = member.get_consensus().get_core().may_have_diverged();
+  if (may_have_diverged && !request.accepts_diverged_source()) {
     CO_RETURN_IF_ERROR(member.get_consensus().check_serving());
   }
-  co_return co_await member.get_checkpoint_server().create_checkpoint(request);
+  CO_ASSIGN_OR_RETURN(CheckpointManifest manifest,
+                      co_await member.get_checkpoint_server().create_checkpoint(request));
+  manifest.set_may_have_diverged(may_have_diverged);
+  co_return manifest;
 }
 
 Task<Result<ChunkReply>> serve_chunk(LocalMember& member, const ChunkRequest& request) {

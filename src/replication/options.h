@@ -76,6 +76,7 @@ struct Options {
   // A checkpoint that no follower reads for this long is deleted.
   Duration checkpoint_timeout = 10s;
 
+  std::string get_log_directory() const { return directory + "/log"; }
   Duration get_heartbeat_interval() const { return election_timeout / 4; }
   // The least time between two empty entries that close a time.
   Duration get_closing_interval() const { return election_timeout / 8; }

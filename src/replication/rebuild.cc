@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "replication/log/log_check.h"
 #include "replication/membership.h"
+#include "runtime/executor.h"
 
 namespace waybill::replication {
 namespace {
@@ -170,10 +172,30 @@ Task<Status> Rebuild::replace_state_and_log() {
 Task<Status> Rebuild::replace_state(LogIndex minimum_index) {
   const Mutex::Lock pause = co_await applier_.pause();
   minimum_index = std::max(minimum_index, context_.applied_position.index);
-  CO_ASSIGN_OR_RETURN(const LogPosition position,
-                      co_await copy_->request_checkpoint(context_.name, minimum_index));
+  // The winner of a recovery may crash before its peers hold an entry of the new history. They then
+  // need its vote, for which it needs a state.
+  CO_ASSIGN_OR_RETURN(
+      const LogPosition position,
+      co_await copy_->request_checkpoint(context_.name, minimum_index,
+                                         /*accepts_diverged_source=*/!context_.is_started));
+  if (copy_->may_have_diverged()) CO_RETURN_IF_ERROR(co_await check_own_history(position));
   CO_RETURN_IF_ERROR(co_await copy_checkpoint());
   co_return co_await install_repair(position);
+}
+
+// Requires a log that is not open.
+Task<Status> Rebuild::check_own_history(LogPosition position) {
+  CO_ASSIGN_OR_RETURN(
+      const bool is_in_log,
+      co_await run_in_background(
+          context_.runtime, ThreadPool::log,
+          [&file_system = context_.runtime.get_file_system(), options = context_.options,
+           position] { return does_log_contain(file_system, options, position); }));
+  if (is_in_log) co_return Status();
+  co_return make_error(
+      ErrorCode::recovering,
+      "the state of {} at index={} term={} may belong to a history that was given up", source_.name,
+      position.index, position.term);
 }
 
 Task<Status> Rebuild::merge_state(std::vector<DamagedPeer> sources, LogIndex minimum_index) {

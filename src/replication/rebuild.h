@@ -45,6 +45,7 @@ class Rebuild {
   Task<> run_attempt(Task<Status> attempt);
   Task<Status> replace_state_and_log();
   Task<Status> replace_state(LogIndex minimum_index);
+  Task<Status> check_own_history(LogPosition position);
   Task<> run_merge(std::vector<DamagedPeer> sources, LogIndex minimum_index);
   Task<Status> merge_state(std::vector<DamagedPeer> sources, LogIndex minimum_index);
   Task<Status> install_repair(LogPosition position);

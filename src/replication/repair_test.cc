@@ -127,6 +127,25 @@ TEST_F(RepairTest, StoreThatDoesNotOpenIsReplacedAfterAPowerCutOfTheSet) {
   expect_one_repair();
 }
 
+TEST_F(RepairTest, WinnerOfARecoveryIsRepairedByPeersThatLackItsFirstEntry) {
+  for (const char* name : member_names) set_.cut_power(name);
+  for (const char* name : member_names) set_.start_member(name);
+  std::string winner;
+  const auto has_winner = [&] {
+    for (const char* name : member_names) {
+      if (set_.get_member(name).get_counter("waybill_elections_total") > 0) winner = name;
+    }
+    return !winner.empty();
+  };
+  ASSERT_TRUE(set_.get_world().run_until(has_winner));
+  // Its first heartbeats are on their way.
+  set_.kill_member(winner);
+  set_.get_disk(winner).corrupt_byte(table_path, metadata_offset);
+  set_.get_world().run_for(1s);
+  set_.start_member(winner);
+  expect_one_repair();
+}
+
 TEST_F(RepairTest, StoreThatDoesNotOpenKeepsItsLogWhenThePeersStoresAreOlder) {
   for (const char* name : member_names) set_.cut_power(name);
   keep_only_last_segment(primary_);

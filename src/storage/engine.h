@@ -114,6 +114,9 @@ class Engine {
 };
 
 struct EngineResources {
+  // `metadata` is the state's value of the empty key, or empty.
+  using StateCheck = std::function<Status(std::string_view metadata)>;
+
   // Bounds the engine's own caches.
   std::uint64_t cache_bytes = 0;
   // The memory that the page cache can have at most.
@@ -122,6 +125,9 @@ struct EngineResources {
   std::shared_ptr<RateLimiter> limiter = std::make_shared<RateLimiter>();
   // If set, it makes room for the engine's writes on a disk without free space.
   std::shared_ptr<Ballast> ballast;
+  // An engine that cannot tell an interrupted write from a damaged one opens the state before it
+  // only if this succeeds.
+  StateCheck check_earlier_state;
 };
 
 struct EngineFactory {

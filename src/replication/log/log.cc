@@ -248,7 +248,7 @@ Task<> Log::run_writer() {
   while (status.ok()) {
     while (!truncation_index_ && durable_index_ >= sync_target_index_) {
       MonotonicTime deadline = no_deadline;
-      // The primary appends nothing before a write could fail, so trimming must begin earlier.
+      // Under a quota the disk seems to have space, and the primary stops before a write fails.
       if (open_file_ && ballast_->is_log_limit_reduced()) {
         limit_window(get_file_bytes_after(0));
         handle_sync_(true);

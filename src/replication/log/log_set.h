@@ -16,7 +16,7 @@ class LogSet {
          std::function<void()> handle_sync);
   ~LogSet();
 
-  std::string get_active_directory() const { return options_.directory + "/log"; }
+  std::string get_active_directory() const { return options_.get_log_directory(); }
   // Each opens a log that follows the entry `anchor`. The second starts empty.
   Task<Status> open_active_log(LogPosition anchor);
   Task<Result<std::shared_ptr<Log>>> create_staging_log(LogPosition anchor);

@@ -114,8 +114,8 @@ Status set_aside(FileSystem& file_system, const std::string& directory,
 
 }  // namespace
 
-Result<RecoveredLog> recover_log(FileSystem& file_system, const std::string& directory,
-                                 const LogPosition& anchor, const Options& options) {
+Result<RecoveredLog> scan_log(FileSystem& file_system, const std::string& directory,
+                              const LogPosition& anchor, const Options& options) {
   RETURN_IF_ERROR(file_system.create_directories(directory));
   ASSIGN_OR_RETURN(const auto names, file_system.list_directory(directory));
   ASSIGN_OR_RETURN(std::deque<Segment> segments, list_segments(file_system, directory, names));
@@ -127,6 +127,13 @@ Result<RecoveredLog> recover_log(FileSystem& file_system, const std::string& dir
   }
   RecoveredLog log = select_run(std::move(runs), anchor);
   log.history = select_history(std::move(segments), log);
+  return log;
+}
+
+Result<RecoveredLog> recover_log(FileSystem& file_system, const std::string& directory,
+                                 const LogPosition& anchor, const Options& options) {
+  ASSIGN_OR_RETURN(RecoveredLog log, scan_log(file_system, directory, anchor, options));
+  ASSIGN_OR_RETURN(const auto names, file_system.list_directory(directory));
   std::set<std::string> unused_paths;
   for (const std::string& name : names) unused_paths.insert(fmt::format("{}/{}", directory, name));
   for (const Segment& segment : log.history) unused_paths.erase(segment.get_path(directory));

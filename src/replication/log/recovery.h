@@ -24,5 +24,8 @@ struct RecoveredLog {
 // run extends back by at most Options::verified_log_bytes. Blocks.
 Result<RecoveredLog> recover_log(FileSystem& file_system, const std::string& directory,
                                  const LogPosition& anchor, const Options& options);
+// Returns what recover_log would keep, and changes no file. Blocks.
+Result<RecoveredLog> scan_log(FileSystem& file_system, const std::string& directory,
+                              const LogPosition& anchor, const Options& options);
 
 }  // namespace waybill::replication

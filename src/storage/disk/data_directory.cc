@@ -77,6 +77,16 @@ std::string encode_metadata(const AppliedPosition& position) {
   return bytes;
 }
 
+EngineResources::StateCheck make_state_check(LogCheck check_log, std::string path) {
+  if (!check_log) return {};
+  return [check_log = std::move(check_log),
+          path = std::move(path)](std::string_view metadata) -> Status {
+    if (metadata.empty()) return check_log({});
+    ASSIGN_OR_RETURN(const AppliedPosition position, decode_metadata(metadata, path));
+    return check_log(position);
+  };
+}
+
 DataDirectory::DataDirectory(FileSystem& file_system, std::string path,
                              EngineFactory engine_factory, EngineResources resources)
     : file_system_(file_system),

@@ -40,6 +40,12 @@ inline bool is_recoverable(const Error& error) {
 // Returns the value of the empty key: the format version and `position`.
 std::string encode_metadata(const AppliedPosition& position);
 
+// Succeeds if the caller's log can repeat every write after `position`. Blocks, on any thread.
+using LogCheck = std::function<Status(const AppliedPosition& position)>;
+
+// Returns an empty function if `check_log` is empty.
+EngineResources::StateCheck make_state_check(LogCheck check_log, std::string path);
+
 // The files of a Store. Every method but the getters blocks; most may not run concurrently.
 //
 //   engine-<generation>/   the highest generation is current, so a rename installs a checkpoint

@@ -307,13 +307,10 @@ class RocksDbEngine final : public Engine {
     options.info_log = make_info_log(directory);
     options.listeners.push_back(error_listener_);
     RETURN_IF_ERROR(check_current_file(*environment_, directory));
-    RETURN_IF_ERROR(verify_manifest_end(*environment_, directory));
-    Status opened = open_database(options, directory);
-    if (!opened.ok() && opened.error().code == ErrorCode::corruption) {
-      const Result<bool> is_truncated = truncate_torn_manifest_append(options, directory);
-      if (is_truncated.ok() && *is_truncated) opened = open_database(options, directory);
-    }
-    RETURN_IF_ERROR(opened);
+    RETURN_IF_ERROR(truncate_torn_manifest_end(options, directory, resources.check_earlier_state));
+    rocksdb::DB* database = nullptr;
+    RETURN_IF_ERROR(convert_status(rocksdb::DB::Open(options, directory, &database)));
+    database_.reset(database);
     RETURN_IF_ERROR(verify_key_ranges(*database_));
     reclaimer_.emplace(*database_, policy_.is_reclaiming);
     page_cache_bytes_ = resources.page_cache_bytes;
@@ -402,13 +399,6 @@ class RocksDbEngine final : public Engine {
   }
 
  private:
-  Status open_database(const rocksdb::Options& options, const std::string& directory) {
-    rocksdb::DB* database = nullptr;
-    RETURN_IF_ERROR(convert_status(rocksdb::DB::Open(options, directory, &database)));
-    database_.reset(database);
-    return {};
-  }
-
   // Without a snapshot, RocksDB 7.8 may give the file an old sequence number, and a compaction then
   // keeps the overwritten values. Or it gives 0, and a compaction drops the file's keys. See
   // journal/rocksdb_version.md.

@@ -120,6 +120,10 @@ class RocksDbFaultTest : public RocksDbStoreTest {
   Result<std::unique_ptr<Engine>> open_engine() {
     EngineResources resources{mebibyte};
     resources.ballast = std::make_shared<Ballast>(get_file_system(), directory_ + "/absent");
+    resources.check_earlier_state = [this](std::string_view metadata) -> Status {
+      if (std::string(metadata) >= std::to_string(oldest_logged_version_)) return {};
+      return make_error(ErrorCode::corruption, "the log does not continue from {}", metadata);
+    };
     return make_rocksdb_engine_factory("disable_auto_compactions=true")
         .open_engine(directory_, resources);
   }
@@ -127,6 +131,7 @@ class RocksDbFaultTest : public RocksDbStoreTest {
   // Changes every value of `content_`, which spans several blocks.
   EngineBatch make_next_batch() {
     ++version_;
+    content_[""] = std::to_string(version_);
     for (int key = 100; key < 130; ++key) {
       content_[std::to_string(key)] = fmt::format("{:2000}", version_);
     }
@@ -195,6 +200,8 @@ class RocksDbFaultTest : public RocksDbStoreTest {
 
   Model content_;
   int version_ = 0;
+  // The engine may fall back to this version, of one digit, or to a later one.
+  int oldest_logged_version_ = 9;
   bool has_fired_ = false;
 };
 
@@ -344,34 +351,42 @@ TEST_F(RocksDbFaultTest, AnInvertedByteOfTheManifestDoesNotOpenAnOlderState) {
     ASSERT_TRUE(file->write_at(0, content).ok());
   }
   // An append that a crash has interrupted is no damage.
+  oldest_logged_version_ = 1;
   ASSERT_TRUE(file->write_at(content.size(), content.substr(0, 12)).ok());
   const Result<std::unique_ptr<Engine>> engine = open_engine();
   ASSERT_TRUE(engine.ok()) << engine.error().to_string();
   expect_content(**engine);
 }
 
-TEST_F(RocksDbFaultTest, ATornRecordOfAnIngestionIsTruncatedOnlyIfItWasNotCommitted) {
+TEST_F(RocksDbFaultTest, ATornRecordOfAnIngestionIsTruncatedOnlyIfTheLogHoldsItsWrites) {
   Model previous_content;
-  std::string newest_name;
   {
     const auto engine = *open_engine();
     ASSERT_TRUE(engine->write(make_next_batch()).ok());
     previous_content = content_;
     ASSERT_TRUE(engine->write(make_next_batch()).ok());
-    for (const EngineFile& file : engine->list_files()) {
-      if (file.name.ends_with(".sst")) newest_name = std::max(newest_name, file.name);
-    }
   }
   zero_manifest_end(20);
+  oldest_logged_version_ = 2;
   expect_open_to_report_damage();
-  // The state before the record's sync, during a compaction.
-  std::filesystem::create_hard_link(directory_ + "/" + newest_name,
-                                    fmt::format("{}/{}", directory_, batch_file_name));
-  ASSERT_TRUE(replace_file(get_file_system(), directory_ + "/000099.sst", "without footer").ok());
+  oldest_logged_version_ = 1;
   content_ = previous_content;
   expect_content_after_open();
   ASSERT_TRUE((*open_engine())->write(make_next_batch()).ok());
   expect_content_after_open();
+}
+
+TEST_F(RocksDbFaultTest, AnyBytesAfterTheLastRecordAreTruncated) {
+  ASSERT_TRUE((*open_engine())->write(make_next_batch()).ok());
+  oldest_logged_version_ = 1;
+  std::mt19937 random(1);
+  for (const std::size_t byte_count : {1, 6, 7, 100, 40'000}) {
+    std::string bytes;
+    while (bytes.size() < byte_count) bytes.push_back(char(random()));
+    const auto file = *get_file_system().open_file(get_manifest_path(), OpenMode::read_write);
+    ASSERT_TRUE(file->write_at(*file->get_size(), bytes).ok());
+    expect_content_after_open();
+  }
 }
 
 TEST_F(RocksDbFaultTest, ATornRecordOfACompactionIsTruncatedOnlyIfItsInputsExist) {
@@ -379,6 +394,7 @@ TEST_F(RocksDbFaultTest, ATornRecordOfACompactionIsTruncatedOnlyIfItsInputsExist
     ASSERT_TRUE((*open_engine())->write(make_next_batch()).ok());
   }
   const std::string copy_directory = compact_tables();
+  oldest_logged_version_ = 2;
   zero_manifest_end(20);
   expect_open_to_report_damage();
   std::filesystem::copy(copy_directory, directory_);

@@ -5,10 +5,8 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <array>
 #include <bit>
 #include <boost/crc.hpp>
-#include <filesystem>
 
 #include "base/bytes.h"
 #include "runtime/real/posix.h"
@@ -26,9 +24,6 @@ constexpr std::size_t fragment_header_bytes = 7;
 // The types between these two are the first and a middle fragment of a record.
 constexpr char whole_fragment_type = 1;
 constexpr char last_fragment_type = 4;
-constexpr std::size_t sector_bytes = 512;
-// The last bytes of a table file.
-constexpr std::uint64_t table_magic_number = 0x88e241b785f4cff7;
 constexpr const char* ingested_file_property = "rocksdb.external_sst_file.version";
 
 // Requires a whole header at the start of `bytes`.
@@ -56,17 +51,6 @@ using Crc32c = boost::crc_optimal<32, 0x1edc6f41, UINT32_MAX, UINT32_MAX, true, 
 std::uint32_t get_stored_checksum(std::string_view fragment) {
   constexpr std::uint32_t mask_addend = 0xa282ead8;
   return std::rotl(load_little_endian<std::uint32_t>(fragment.data()) - mask_addend, 15);
-}
-
-// `fragment` begins with a header whose length exceeds it. A crash leaves a prefix of a fragment,
-// and no part of that has the whole's checksum.
-bool has_damaged_length(std::string_view fragment) {
-  const std::uint32_t expected_checksum = get_stored_checksum(fragment);
-  Crc32c checksum;
-  return std::ranges::any_of(fragment.substr(fragment_header_bytes - 1), [&](char byte) {
-    checksum.process_byte(static_cast<unsigned char>(byte));
-    return checksum.checksum() == expected_checksum;
-  });
 }
 
 struct ManifestFile {
@@ -143,12 +127,6 @@ std::size_t measure_intact_records(std::string_view content) {
   return intact_bytes;
 }
 
-// The part of an append that lies in an unwritten sector reads as zeros.
-bool may_have_unwritten_sector(std::string_view appended) {
-  return appended.starts_with('\0') || appended.ends_with('\0') ||
-         appended.find(std::string(sector_bytes, '\0')) != std::string_view::npos;
-}
-
 // Sequential reads of the file at `path` end after `size` bytes.
 class PrefixFileSystem final : public rocksdb::FileSystemWrapper {
  public:
@@ -189,60 +167,23 @@ class PrefixFileSystem final : public rocksdb::FileSystemWrapper {
   std::size_t size_;
 };
 
-// Returns the table files that the first `size` bytes of the MANIFEST omit. Fails if they name a
-// missing file. Changes no file.
-Result<std::vector<std::string>> find_unlisted_tables(rocksdb::Options options,
-                                                      const std::string& directory,
-                                                      const std::string& manifest_path,
-                                                      std::size_t size) {
-  std::vector<std::string> names;
-  RETURN_IF_ERROR(convert_status(options.env->GetChildren(directory, &names)));
-  std::erase_if(names, [](const std::string& name) { return !name.ends_with(".sst"); });
+// Returns the value of the empty key in the state that the first `size` bytes of the MANIFEST
+// describe, or an empty string. Fails if they name a missing file. Changes no file.
+Result<std::string> read_metadata(const rocksdb::Options& engine_options,
+                                  const std::string& directory, const std::string& manifest_path,
+                                  std::size_t size) {
+  rocksdb::Options options = make_uncached_options(engine_options);
+  options.sst_file_manager = nullptr;
+  options.listeners.clear();
   const auto environment = rocksdb::NewCompositeEnv(
       std::make_shared<PrefixFileSystem>(options.env->GetFileSystem(), manifest_path, size));
   options.env = environment.get();
   rocksdb::DB* opened = nullptr;
   RETURN_IF_ERROR(convert_status(rocksdb::DB::OpenForReadOnly(options, directory, &opened)));
-  std::vector<rocksdb::LiveFileMetaData> files;
-  std::unique_ptr<rocksdb::DB>(opened)->GetLiveFilesMetaData(&files);
-  for (const rocksdb::LiveFileMetaData& file : files) std::erase(names, file.relative_filename);
-  return names;
-}
-
-// A compaction that was interrupted leaves a file without a footer.
-Result<bool> has_table_footer(rocksdb::Env& environment, const std::string& path) {
-  std::array<char, sizeof(table_magic_number)> buffer{};
-  std::uint64_t size = 0;
-  RETURN_IF_ERROR(convert_status(environment.GetFileSize(path, &size)));
-  if (size < buffer.size()) return false;
-  std::unique_ptr<rocksdb::SequentialFile> file;
-  RETURN_IF_ERROR(convert_status(environment.NewSequentialFile(path, &file, {})));
-  RETURN_IF_ERROR(convert_status(file->Skip(size - buffer.size())));
-  rocksdb::Slice bytes;
-  RETURN_IF_ERROR(convert_status(file->Read(buffer.size(), &bytes, buffer.data())));
-  return load_little_endian<std::uint64_t>(buffer.data()) == table_magic_number;
-}
-
-// Whether the table file `name`, which only `lost_records` can have listed, may hold a batch whose
-// Engine::write has returned.
-Result<bool> may_hold_committed_batch(const rocksdb::Options& options, const std::string& directory,
-                                      const std::string& name, std::string_view lost_records) {
-  const std::string path = fmt::format("{}/{}", directory, name);
-  // An ingestion removes this link once its record is synced.
-  std::error_code error;
-  if (std::filesystem::equivalent(path, fmt::format("{}/{}", directory, batch_file_name), error)) {
-    return false;
-  }
-  ASSIGN_OR_RETURN(const bool is_complete, has_table_footer(*options.env, path));
-  if (!is_complete) return false;
-  // Several records may have ingested a file and then compacted it.
-  if (lost_records.size() < fragment_header_bytes ||
-      get_fragment_bytes(lost_records) != lost_records.size()) {
-    return true;
-  }
-  rocksdb::SstFileReader reader(options);
-  RETURN_IF_ERROR(convert_status(reader.Open(path)));
-  return reader.GetTableProperties()->user_collected_properties.contains(ingested_file_property);
+  std::string metadata;
+  const rocksdb::Status found = std::unique_ptr<rocksdb::DB>(opened)->Get({}, "", &metadata);
+  if (!found.IsNotFound()) RETURN_IF_ERROR(convert_status(found));
+  return metadata;
 }
 
 bool has_key_outside_range(const rocksdb::Options& options, const std::string& path,
@@ -271,44 +212,30 @@ Status verify_manifest_records(rocksdb::DB& database) {
   return latest.path == manifest.path ? verified : Status();
 }
 
-Status verify_manifest_end(rocksdb::Env& environment, const std::string& directory) {
-  ASSIGN_OR_RETURN(const ManifestContent manifest, read_manifest(environment, directory));
-  const auto& [path, content] = manifest;
-  // RocksDB reports a wrong length in any earlier block.
-  std::string_view block =
-      std::string_view(content).substr(content.size() - content.size() % manifest_block_bytes);
-  while (block.size() >= fragment_header_bytes && get_fragment_bytes(block) <= block.size()) {
-    block.remove_prefix(get_fragment_bytes(block));
-  }
-  if (block.size() < fragment_header_bytes || !has_damaged_length(block)) return {};
-  return make_error(ErrorCode::corruption,
-                    "{} is damaged: the record at offset {} has a wrong length", path,
-                    content.size() - block.size());
-}
-
-Result<bool> truncate_torn_manifest_append(const rocksdb::Options& engine_options,
-                                           const std::string& directory) {
-  rocksdb::Options options = make_uncached_options(engine_options);
-  options.sst_file_manager = nullptr;
-  options.listeners.clear();
-  ASSIGN_OR_RETURN(const ManifestContent manifest, read_manifest(*options.env, directory));
+Status truncate_torn_manifest_end(const rocksdb::Options& engine_options,
+                                  const std::string& directory,
+                                  const EngineResources::StateCheck& check_state) {
+  ASSIGN_OR_RETURN(const ManifestContent manifest, read_manifest(*engine_options.env, directory));
   const std::size_t intact_bytes = measure_intact_records(manifest.bytes);
-  const std::string_view lost_records = std::string_view(manifest.bytes).substr(intact_bytes);
-  if (!may_have_unwritten_sector(lost_records)) return false;
-  ASSIGN_OR_RETURN(const std::vector<std::string> names,
-                   find_unlisted_tables(options, directory, manifest.path, intact_bytes));
-  for (const std::string& name : names) {
-    ASSIGN_OR_RETURN(const bool is_needed,
-                     may_hold_committed_batch(options, directory, name, lost_records));
-    if (is_needed) return false;
+  if (intact_bytes == manifest.bytes.size()) return {};
+  const auto check_intact_records = [&]() -> Status {
+    if (!check_state) return make_error(ErrorCode::corruption, "no log holds the later writes");
+    ASSIGN_OR_RETURN(const std::string metadata,
+                     read_metadata(engine_options, directory, manifest.path, intact_bytes));
+    return check_state(metadata);
+  };
+  if (const Status checked = check_intact_records(); !checked.ok()) {
+    return make_error(ErrorCode::corruption,
+                      "{} is damaged at offset {}, and the earlier state is unusable: {}",
+                      manifest.path, intact_bytes, checked.error().message);
   }
   // It needs no sync: RocksDB writes a new MANIFEST before it deletes a file.
   if (truncate(manifest.path.c_str(), off_t(intact_bytes)) != 0) {
     return make_system_error("truncate", manifest.path);
   }
-  rocksdb::Warn(options.info_log, "truncated a torn append at offset %zu of %s", intact_bytes,
-                manifest.path.c_str());
-  return true;
+  rocksdb::Warn(engine_options.info_log, "truncated %zu torn bytes at offset %zu of %s",
+                manifest.bytes.size() - intact_bytes, intact_bytes, manifest.path.c_str());
+  return {};
 }
 
 Status verify_key_ranges(rocksdb::DB& database) {

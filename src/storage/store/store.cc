@@ -65,12 +65,14 @@ void prefetch_targets(ValueCache& cache, const Memtable& memtable,
 }  // namespace
 
 Result<std::unique_ptr<Store>> Store::open(Runtime& runtime, const std::string& directory,
-                                           EngineFactory engine_factory, Options options) {
+                                           EngineFactory engine_factory, Options options,
+                                           LogCheck check_log) {
   const EngineResources resources{
       .cache_bytes = get_engine_cache_bytes(options),
       .page_cache_bytes =
           options.memory_bytes - std::min(options.memory_bytes, options.cache_bytes),
-      .ballast = std::make_shared<Ballast>(runtime.get_file_system(), directory)};
+      .ballast = std::make_shared<Ballast>(runtime.get_file_system(), directory),
+      .check_earlier_state = make_state_check(std::move(check_log), directory)};
   DataDirectory data_directory(runtime.get_file_system(), directory, std::move(engine_factory),
                                resources);
   ASSIGN_OR_RETURN(OpenedEngine opened, data_directory.open_current_engine());

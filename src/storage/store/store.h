@@ -51,9 +51,10 @@ class Store {
 
   // Opens or creates the store in `directory`. Blocks, so call it during start-up. If damage
   // or a full disk prevents that, the result has is_open() false, fails every read and keeps trying
-  // to open.
+  // to open. Without `check_log`, an interrupted write-back can count as damage.
   static Result<std::unique_ptr<Store>> open(Runtime& runtime, const std::string& directory,
-                                             EngineFactory engine_factory, Options options = {});
+                                             EngineFactory engine_factory, Options options = {},
+                                             LogCheck check_log = {});
   ~Store();
 
   // Applies the batch and sets the position atomically. Requires position.index to be at least the
