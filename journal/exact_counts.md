@@ -33,7 +33,19 @@ turns in the measurements, so a small one does not wait for a large one.
 Byte totals are not journaled for updates, so they can lack an eighth of one segment after a failover. A primary measures one further inherited 64 MiB of each collection every
 15 minutes, which removes that error without a scan that requests would notice.
 
+## Cost
+
+CPU seconds of three members, before and after, in three alternating runs on four CPUs of a host whose load was about 100:
+
+| Work | Before | After |
+|---|---|---|
+| Loading 100,000 documents of 2 KB in batches | 3.97, 3.97, 4.34 | 4.04, 4.72, 4.34 |
+| 50,000 single inserts | 11.1, 10.5, 12.0 | 10.6, 13.3, 12.6 |
+
+The differences are within the variation of these runs, which is too large to exclude a cost of a tenth for inserts. Updates were not measured: they add one comparison.
+
 ## Tests
 
 `StatisticsTest`, and `tests/regressions/storage/counts_are_exact.py`, whose forms both fail on cb28899. Half of the simulator's seeds answer an unfiltered `count` from the totals,
-and half limit a successor's measurement to 256 bytes, so the history checker covers the journal.
+and in half a successor measures nothing again. Its final comparison of the counts with the stored keys then found an ignored journal in 3 of 98 seeds. With a budget of 256 bytes
+instead of none it found it in 0 of 100: the simulator's collections are so small that this measured them again.

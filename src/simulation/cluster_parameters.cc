@@ -66,7 +66,7 @@ void draw_shard_options(ParameterSource& source, node::Settings& settings) {
   DRAW_PARAMETER(source, settings, shard.mark_chunk_count, 3, 2048);
   DRAW_PARAMETER(source, settings, shard.min_segment_bytes, 256, 32 * kibibyte);
   // With the first value of each, the checked counts come from checkpoints and their journals.
-  DRAW_PARAMETER(source, settings, shard.max_segment_bytes, 256, 64 * mebibyte);
+  DRAW_PARAMETER(source, settings, shard.max_segment_bytes, 0, 64 * mebibyte);
   DRAW_PARAMETER(source, settings, router.min_estimated_count, 0, 1'000'000);
   DRAW_PARAMETER(source, settings, shard.statistics_interval, 200ms, 2s);
   DRAW_PARAMETER(source, settings, shard.statistics_checkpoint_interval, 500ms, 10s);
