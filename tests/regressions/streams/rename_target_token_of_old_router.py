@@ -23,7 +23,7 @@ def create_state(cluster):
 
 def case():
     with SavedCluster("rename_target_token", "69cc460", create_state) as cluster:
-        cluster.start_nodes()
+        cluster.start_nodes_with_history()
         token = json.loads(Path(cluster.root, "token.json").read_text())
         resumed = cluster.connect().app.target.watch(resume_after=token)
         operation_type = resumed.next()["operationType"]

@@ -64,7 +64,7 @@ def case():
     ) as cluster:
         if violation := check_roll_forward(cluster, "saved", []):
             return violation
-        cluster.start_nodes()
+        cluster.start_nodes_with_history()
         parcels = cluster.connect(timeoutMS=20000).app.parcels
         parcels.insert_one({"_id": 100})
         tokens = json.loads(Path(cluster.root, "tokens.json").read_text())
