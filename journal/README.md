@@ -75,6 +75,8 @@ The files describe the code at the time of the decision. [bugs/](bugs) has one w
 
 - [The config catalog: planners over committed state](config_catalog.md)
 - [Rebuilding a lost config service](config_recovery.md)
+- [Lost ranges refuse requests](lost_ranges.md)
+- [One function decides what a shard lacks](shard_steps.md)
 - [Moving a range through the log](migration.md)
 - [What delays other ranges during a migration](migration_stalls.md)
 - [The balancer](balancer.md)

@@ -40,6 +40,12 @@ groups:
         annotations:
           summary: 'The catalog of {{ $labels.job }} is empty or outdated; run `waybill cluster status`.'
 
+      - alert: WaybillRangesLost
+        expr: waybill_lost_collections > 0
+        labels: { severity: critical }
+        annotations:
+          summary: 'The shard of {{ $labels.instance }} refuses requests for lost ranges; run `waybill restore --shard` or `waybill cluster accept-loss`.'
+
       - alert: WaybillShardStalled
         expr: max by (job, shard, kind) (waybill_shard_stalled) == 1
         for: 1m

@@ -20,4 +20,5 @@ The catalog also records a second backup. A check of the catalog before each bat
 
 The checkpoints of `repeated_shard_restore_undoes_deletes.md` have since replaced the transaction numbers and removed this limit.
 
-**Test:** `tests/regressions/operations/concurrent_shard_restores.py`.
+**Superseded** by [lost ranges](../lost_ranges.md), whose load merges with no write. Its test is
+`tests/regressions/operations/interrupted_shard_restore.py`.

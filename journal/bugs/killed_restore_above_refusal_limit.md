@@ -9,4 +9,5 @@ the load drew a new session, which has no retry records.
 
 **Fix:** A load begins at the first batch only if the checkpoint's next batch is a new one, which the limit would skip.
 
-**Test:** `tests/regressions/operations/killed_restore_above_refusal_limit.py`.
+**Superseded** by [lost ranges](../lost_ranges.md), whose load merges with no write. Its test is
+`tests/regressions/operations/interrupted_shard_restore.py`.

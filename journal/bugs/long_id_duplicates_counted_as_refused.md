@@ -9,4 +9,5 @@ repetition brought back some of them after their deletion.
 
 **Fix:** A restore's duplicate `_id` errors are exempt from that limit. Exempting all its errors was rejected, because the request does not bound their size.
 
-**Test:** `tests/regressions/operations/long_id_duplicates_count_as_refused.py`.
+**Superseded** by [lost ranges](../lost_ranges.md), whose load merges with no write. Its test is
+`tests/regressions/operations/interrupted_shard_restore.py`.

@@ -14,5 +14,5 @@ command would exit with 0 without that backup's documents.
 **Limit (by reading):** If two later losses have been loaded from two different backups, an earlier loss that overlaps both refuses every backup. Its
 other keys then need `--collection` and `--as`.
 
-**Tests:** `other_backup_loads_earlier_loss.py` and `other_backup_loads_other_shards_loss.py` in `tests/regressions/operations`, and
-`ShardResetTest.TwoBackupsFromBeforeTwoLossesDoNotLoadTheSameKeys`.
+**Superseded** by [lost ranges](../lost_ranges.md), whose load merges with no write. Its test is
+`tests/regressions/operations/interrupted_shard_restore.py`.

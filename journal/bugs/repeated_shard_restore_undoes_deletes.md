@@ -21,4 +21,5 @@ command. The shards' high-water marks alone last 24 hours, and do not say which 
 notice. This is from reading. [shard_restore_repeated_late_or_with_other_backup.md](shard_restore_repeated_late_or_with_other_backup.md)
 removes two further limits.
 
-**Tests:** `repeated_shard_restore_undoes_deletes.py` and `interrupted_shard_restore_undoes_deletes.py` in `tests/regressions/operations`.
+**Superseded** by [lost ranges](../lost_ranges.md), whose load merges with no write. Its test is
+`tests/regressions/operations/interrupted_shard_restore.py`.

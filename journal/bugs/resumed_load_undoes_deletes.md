@@ -1,4 +1,4 @@
-# A load that is resumed after a second loss undoes deletes (open)
+# A load that is resumed after a second loss undoes deletes
 
 **Found by** a tester of the recent fixes (a model).
 
@@ -9,7 +9,7 @@ deleted between them returned.
 **Cause:** A load records its backup and the losses that it covers only at its first start, so a resumed load and the
 later loss's load both insert those keys.
 
-**Fix:** None. The tester proposes to subtract, at every start, the keys of each later loss that the same backup can
-serve. That was not attempted.
+**Fix:** A [lost range](../lost_ranges.md) accepts no delete before its load has finished, and no load afterwards. That also fixes the batches that were
+repeated when the config service, and with it the last checkpoints, was lost during a load.
 
-**Tests:** `tests/regressions/operations/resumed_load_undoes_deletes.py`, with and without `moved`; expected to fail.
+**Tests:** `tests/regressions/operations/interrupted_shard_restore.py`, with `second_reset` and `config_loss`.

@@ -8,8 +8,6 @@ follower alone. It served the copy from before the first move. Losing what only 
 
 **Cause:** The repair takes for lost only the keys that the catalog gives the shard and the shard does not own.
 
-**Fix:** None; still open. The catalog does not know when a range arrived: splits and merges raise its version too, and only the last 256
-migrations are kept, without their keys. A new field would change the stored routing table during a rolling upgrade. `restore --shard`
-also keeps existing documents, so the repair would have to delete the former copy, which without a backup is the only one. Neither was built.
+**Fix:** The catalog keeps each shard's last departures, and the repair marks such a range as [lost](../lost_ranges.md#a-range-that-moved-away-and-back).
 
-**Tests:** `tests/regressions/operations/returned_range_serves_former_copy.py`, which is expected to fail.
+**Tests:** `tests/regressions/operations/returned_range_serves_former_copy.py`; `ShardStepsTest`.

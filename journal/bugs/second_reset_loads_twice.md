@@ -10,4 +10,5 @@
 takes the latest loss first. Removing the keys at the reset was rejected: a backup from between the two resets lacks the first loss's documents, and
 the earlier backup could then not supply them.
 
-**Tests:** `tests/regressions/operations/second_reset_loads_twice.py`; `ShardResetTest`.
+**Superseded** by [lost ranges](../lost_ranges.md), whose load merges with no write. Its test is
+`tests/regressions/operations/interrupted_shard_restore.py`.

@@ -15,11 +15,8 @@ replaced, which each loss now records.
 reading. They are now kept. A backup taken by b21c06d has none. It is now refused if one of its incarnations is another collection in the cluster, or
 was created there after the backup.
 
-**Open:** Such a backup is still accepted if both clusters had created the same collections in the same order by its time. Nothing in it tells them apart.
-Refusing every backup of b21c06d was rejected: just after the upgrade it is the only one, and `--as` cannot select the lost ranges.
+**Third fix:** Such a backup was still accepted if both clusters had created the same collections in the same order, and nothing in it tells them apart.
+It now needs `--assume-same-cluster`. Every other backup must name the config service, or one that `recover-config` has replaced. The comparisons of
+incarnations and of shards are deleted.
 
-**Limit:** A cluster's own backup is refused if the config
-service was lost and every shard of the backup removed since; `--collection` with `--as` still restores it.
-
-**Test:** `tests/regressions/operations/shard_restore_accepts_foreign_backup.py`, also with `--collection` and `--old-backup`.
-`--old-backup --late-backup` shows the open part.
+**Test:** `tests/regressions/operations/shard_restore_accepts_foreign_backup.py`, also with `--collection`, `--old-backup` and `--late-backup`.

@@ -17,5 +17,5 @@ differently. Shards keep the records of the command's sessions while their copy 
 **Cost:** If the first backup is lost during its load, the operator restores another under a new name and copies the missing documents.
 An unfinished load keeps the records of one batch per file.
 
-**Tests:** `interrupted_shard_restore_undoes_deletes.py --other-backup` and `concurrent_shard_restores.py` in `tests/regressions/operations`;
-`SessionsTest.RecordsOfAShardRestoreExpireOnlyAfterItsCompletion`. Both scripts had required the second backup to load, and now require its refusal.
+**Superseded** by [lost ranges](../lost_ranges.md), whose load merges with no write. Its test is
+`tests/regressions/operations/interrupted_shard_restore.py`.

@@ -11,7 +11,7 @@ a notice, loaded none of its 100 documents and exited with 0.
 collection makes the command fail and name the right one. Failing for every reused name was rejected: with a collection that an application
 recreates daily, the command would never succeed.
 
-**Limit:** A collection that commit 69cc460 restored has no such record, and `recover-config` forgets it. Both still get the notice and status 0,
-because nothing tells them from a collection that clients have recreated. The open case `shard_restore_skips_collection_without_origin.py` shows the first.
+**Second fix:** A collection that commit 69cc460 restored has no such record, and `recover-config` forgets it, so both still got status 0. Now a skipped collection
+stays [lost](../lost_ranges.md) and the command fails. The operator names its source with `--collection` and `--as`, or accepts its loss.
 
-**Test:** `tests/regressions/operations/shard_restore_skips_restored_collection.py`.
+**Tests:** `shard_restore_skips_restored_collection.py` and `shard_restore_skips_collection_without_origin.py` in `tests/regressions/operations`.

@@ -6,6 +6,7 @@
 #include "config/catalog/catalog_storage.h"
 #include "config/commands/cluster_plans.h"
 #include "messages/config_methods.h"
+#include "messages/lost_ranges.h"
 #include "messages/shard_record.h"
 #include "shard/conversions.h"
 #include "shard/records.pb.h"
@@ -129,6 +130,11 @@ Task<Result<std::string>> ClusterSnapshot::find_mismatched_keys(ShardId id) {
       }
       const auto owned = owned_collections.find(IncarnationId{record.metadata().incarnation()});
       if (owned == owned_collections.end()) continue;
+      if (!record.lost_ranges().intervals().empty() &&
+          owned->second->record.state() != config::CollectionRecord::DROPPING) {
+        co_return messages::make_lost_range_error(shard.get_replica_set().name(),
+                                                  owned->second->get_name());
+      }
       const bool has_same_key =
           owned->second->record.metadata().shard_key() == record.metadata().shard_key();
       if (owned->second->record.state() == config::CollectionRecord::DROPPING) {

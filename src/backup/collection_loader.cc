@@ -75,28 +75,15 @@ Task<Status> CollectionLoader::insert_documents(Session& session,
   ++session.transaction_number;
   std::vector<messages::Statement> statements;
   for (std::size_t index = 0; index < documents.size(); ++index) {
-    CO_ASSIGN_OR_RETURN(statements.emplace_back(),
-                        make_statement(index, std::move(documents[index])));
+    messages::Statement& statement = statements.emplace_back();
+    statement.set_index(index);
+    CO_ASSIGN_OR_RETURN(*statement.mutable_key(),
+                        pattern_.extract_document_key(document::DocumentView(documents[index])));
+    statement.set_document(std::move(documents[index]));
   }
-  co_return co_await insert_statements(session, statements, nullptr);
-}
-
-Result<messages::Statement> CollectionLoader::make_statement(std::uint32_t index,
-                                                             std::string document) const {
-  messages::Statement statement;
-  statement.set_index(index);
-  ASSIGN_OR_RETURN(*statement.mutable_key(),
-                   pattern_.extract_document_key(document::DocumentView(document)));
-  statement.set_document(std::move(document));
-  return statement;
-}
-
-Task<Status> CollectionLoader::insert_statements(const Session& session,
-                                                 std::span<const messages::Statement> statements,
-                                                 std::vector<Refusal>* refusals) {
   std::span<const messages::Statement> remaining = statements;
   while (!remaining.empty()) {
-    const Result<int> executed_count = co_await send_statements(session, remaining, refusals);
+    const Result<int> executed_count = co_await send_statements(session, remaining);
     if (executed_count.ok()) {
       remaining = remaining.subspan(*executed_count);
     } else if (executed_count.error().code == ErrorCode::stale_routing) {
@@ -108,9 +95,8 @@ Task<Status> CollectionLoader::insert_statements(const Session& session,
   co_return Status();
 }
 
-Task<Result<int>> CollectionLoader::send_statements(const Session& session,
-                                                    std::span<const messages::Statement> statements,
-                                                    std::vector<Refusal>* refusals) {
+Task<Result<int>> CollectionLoader::send_statements(
+    const Session& session, std::span<const messages::Statement> statements) {
   const ShardId owner = table_->find_owner(statements.front().key());
   const auto shard = shards_.find(owner);
   if (shard == shards_.end())
@@ -135,11 +121,7 @@ Task<Result<int>> CollectionLoader::send_statements(const Session& session,
   const int executed_count = std::min(reply.results_size(), request.statements_size());
   for (int index = 0; index < executed_count; ++index) {
     const messages::StatementResult& result = reply.results(index);
-    if (!result.has_error()) {
-      ++inserted_count_;
-    } else if (refusals != nullptr) {
-      refusals->push_back({request.statements(index).index(), result.error()});
-    } else {
+    if (result.has_error()) {
       co_return make_error(ErrorCode{result.error().code()}, "cannot insert into {}: {}", name_,
                            result.error().message());
     }

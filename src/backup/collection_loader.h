@@ -34,35 +34,21 @@ class CollectionLoader {
   // Inserts the documents of `backup`, and shows them to `guard` unless it is null.
   Task<Status> load_files(const std::string& directory, const CollectionBackup& backup,
                           Progress& progress, ExpiryGuard* guard);
-  std::uint64_t get_inserted_count() const { return inserted_count_; }
 
-  // One sequence of insert_statements calls, with at most one in progress.
+ private:
+  // One sequence of insert_documents calls, with at most one in progress.
   struct Session {
     std::string id;
     std::int64_t transaction_number = 0;
   };
-  // A statement that a shard has answered with an error, and not applied.
-  struct Refusal {
-    std::uint32_t statement_index;
-    messages::WriteError error;
-  };
 
-  Result<messages::Statement> make_statement(std::uint32_t index, std::string document) const;
-  // Fastest if the statements are in key order. A statement's error fails it unless it has
-  // `refusals`.
-  Task<Status> insert_statements(const Session& session,
-                                 std::span<const messages::Statement> statements,
-                                 std::vector<Refusal>* refusals);
-
- private:
   Task<Status> load_file(const std::string& directory, const DocumentFile& file, Progress& progress,
                          ExpiryGuard* guard);
   Task<Status> insert_documents(Session& session, std::vector<std::string> documents,
                                 ExpiryGuard* guard);
   // Sends the leading statements that have one owner, and returns how many were executed.
   Task<Result<int>> send_statements(const Session& session,
-                                    std::span<const messages::Statement> statements,
-                                    std::vector<Refusal>* refusals);
+                                    std::span<const messages::Statement> statements);
 
   ClusterAccess cluster_;
   std::string name_;
@@ -70,7 +56,6 @@ class CollectionLoader {
   std::optional<routing::RoutingTable> table_;
   std::map<ShardId, replication::ReplicaSetClient> shards_;
   std::vector<std::string> available_shard_names_;
-  std::uint64_t inserted_count_ = 0;
 };
 
 }  // namespace waybill::backup

@@ -2,6 +2,7 @@
 
 #include <fmt/chrono.h>
 
+#include "backup/shard_losses.h"
 #include "base/hybrid_clock.h"
 #include "cli/cluster_commands.h"
 
@@ -47,6 +48,32 @@ Status accept_lost_entries(const ClusterArguments& arguments, Administrator& adm
   return {};
 }
 
+Error make_no_loss_error(const std::string& set_name) {
+  return make_error(ErrorCode::illegal_operation, "{} has a primary, and no loss to accept",
+                    set_name);
+}
+
+Status accept_lost_ranges(const ClusterArguments& arguments, Administrator& administrator,
+                          const std::string& shard_name) {
+  RealRuntime& runtime = administrator.get_runtime();
+  const backup::ClusterAccess cluster = get_cluster_access(administrator);
+  ASSIGN_OR_RETURN(const messages::ListShardsReply shards,
+                   runtime.run_task(backup::list_current_shards(cluster)));
+  ASSIGN_OR_RETURN(replication::ReplicaSet replica_set, backup::find_shard_set(shards, shard_name));
+  replication::ReplicaSetClient shard(runtime, cluster.client, std::move(replica_set));
+  ASSIGN_OR_RETURN(const messages::ListLostRangesReply listed,
+                   runtime.run_task(backup::list_lost_ranges(runtime, shard)));
+  if (listed.collections().empty()) return make_no_loss_error(shard_name);
+  RETURN_IF_ERROR(confirm_action(
+      arguments,
+      fmt::format("{} will serve these lost ranges as they are:\n{}Their other documents "
+                  "are given up, and 'restore --shard' can no longer load them.",
+                  shard_name, backup::describe_lost_ranges(listed))));
+  RETURN_IF_ERROR(runtime.run_task(backup::accept_lost_ranges(runtime, shard, listed)));
+  fmt::print("{} serves these ranges.\n", shard_name);
+  return {};
+}
+
 Status accept_loss(const ClusterArguments& arguments) {
   return run_on_replica_set(
       arguments,
@@ -54,8 +81,9 @@ Status accept_loss(const ClusterArguments& arguments) {
         ASSIGN_OR_RETURN(const std::optional<MemberStatus> survivor,
                          administrator.find_pending_loss(replica_set));
         if (survivor) return accept_lost_entries(arguments, administrator, replica_set, *survivor);
-        return make_error(ErrorCode::illegal_operation, "{} has a primary, and no loss to accept",
-                          replica_set.name());
+        if (replica_set.name() == node::config_set_name)
+          return make_no_loss_error(replica_set.name());
+        return accept_lost_ranges(arguments, administrator, replica_set.name());
       },
       /*may_use_settings=*/true);
 }
@@ -64,7 +92,7 @@ Status accept_loss(const ClusterArguments& arguments) {
 
 void register_accept_loss_command(ClusterCommands& commands) {
   CLI::App& accept = commands.add_command(
-      "accept-loss", "Give up what the remaining disks of a replica set lack", accept_loss);
+      "accept-loss", "Give up the entries or ranges that a replica set has lost", accept_loss);
   add_target_options(accept, commands.get_arguments().target);
   commands.add_name(accept, "A shard, or 'config'");
   commands.add_yes_flag(accept);

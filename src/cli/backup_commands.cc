@@ -28,6 +28,7 @@ struct Arguments {
   std::string shard_name;
   bool is_verification = false;
   bool keeps_ttl = false;
+  backup::ShardRestoreOptions shard_options;
   cluster::StartOptions start;
 };
 
@@ -118,12 +119,14 @@ Status load_backup(Administrator& administrator, const Arguments& arguments,
   const backup::ClusterAccess cluster = get_cluster_access(administrator);
   const std::string& directory = arguments.backup_directory;
   const bool is_whole = arguments.shard_name.empty();
+  backup::ShardRestoreOptions shard_options = arguments.shard_options;
+  shard_options.matches_by_name = !arguments.new_name.empty();
   const Status status = run_with_progress(
       administrator.get_runtime(), progress,
-      is_whole
-          ? backup::restore_backup(cluster, directory, manifest, choose_expiry_policy(arguments),
-                                   progress)
-          : backup::restore_shard(cluster, directory, manifest, arguments.shard_name, progress));
+      is_whole ? backup::restore_backup(cluster, directory, manifest,
+                                        choose_expiry_policy(arguments), progress)
+               : backup::restore_shard(cluster, directory, manifest, arguments.shard_name,
+                                       shard_options, progress));
   for (const std::string& notice : progress.notices) fmt::print("{}\n", notice);
   RETURN_IF_ERROR(status);
   print_summary(is_whole ? "Restored" : "Read", manifest);
@@ -203,16 +206,26 @@ void register_backup_commands(CLI::App& app, int& exit_code) {
   CLI::Option* collection =
       restore.add_option("--collection", arguments->collection, "Restore only this collection")
           ->type_name("DATABASE.NAME");
-  restore.add_option("--as", arguments->new_name, "Give that collection another name")
+  restore
+      .add_option("--as", arguments->new_name,
+                  "Give that collection another name; with --shard, the collection to load")
       ->type_name("DATABASE.NAME")
       ->needs(collection);
   restore.add_flag("--keep-ttl", arguments->keeps_ttl,
                    "Let TTL indexes delete restored documents that have expired");
+  CLI::Option* shard =
+      restore.add_option("--shard", arguments->shard_name, "Load only this shard's lost ranges")
+          ->type_name("NAME")
+          ->excludes("--keep-ttl");
   restore
-      .add_option("--shard", arguments->shard_name,
-                  "After 'cluster reset-shard': insert only the documents that this shard owns")
-      ->type_name("NAME")
-      ->excludes("--as", "--keep-ttl");
+      .add_flag("--assume-same-cluster", arguments->shard_options.assumes_same_cluster,
+                "Accept a backup that has no cluster identifier")
+      ->needs(shard);
+  restore
+      .add_flag(
+          "--replace-outdated", arguments->shard_options.replaces_outdated,
+          "Also load the ranges of which the shard has an outdated copy, and delete that copy")
+      ->needs(shard);
   restore.add_flag("--verify-only", arguments->is_verification,
                    "Check the checksums and list the collections; needs no cluster");
   add_start_options(restore, arguments->start);

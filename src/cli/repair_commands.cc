@@ -40,12 +40,14 @@ Status reset_shard(const ClusterArguments& arguments) {
         RETURN_IF_ERROR(confirm_action(
             arguments,
             fmt::format("If the members of {0} were started with empty data directories, "
-                        "they take over its ranges without documents, and the balancer "
+                        "they take over its ranges as lost ranges, and the balancer "
                         "stops. The former disks of {0} can never be used again.",
                         shard.name())));
         RETURN_IF_ERROR(administrator.reset_shard(shard, arguments.are_former_members_stopped));
-        fmt::print("{0} is serving. Next, run 'waybill restore --shard {0}', then balancerStart.\n",
-                   shard.name());
+        fmt::print(
+            "{0} refuses requests for its lost ranges. Next, run 'waybill restore --shard {0}' or "
+            "'waybill cluster accept-loss {0}', then balancerStart.\n",
+            shard.name());
         return {};
       });
 }
@@ -174,7 +176,7 @@ void register_repair_commands(ClusterCommands& commands) {
   commands.add_yes_flag(trust);
 
   CLI::App& reset = commands.add_command(
-      "reset-shard", "Accept that a shard's data is lost, and serve its ranges empty", reset_shard);
+      "reset-shard", "Replace a shard whose disks are all lost with empty members", reset_shard);
   add_target_options(reset, commands.get_arguments().target);
   commands.add_name(reset, "The shard");
   reset

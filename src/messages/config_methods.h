@@ -46,7 +46,5 @@ inline constexpr rpc::Method<ConfigureBalancerRequest, BalancerStatusReply> conf
 inline constexpr rpc::Method<ChangeUserRequest, ConfigAcknowledgement> change_user{333};
 inline constexpr rpc::Method<AwaitRevocationsRequest, ConfigAcknowledgement> await_revocations{420};
 inline constexpr rpc::Method<RecoverCatalogRequest, RecoverCatalogReply> recover_catalog{334};
-inline constexpr rpc::Method<FinishRestoreRequest, ConfigAcknowledgement> finish_restore{335};
-inline constexpr rpc::Method<RecordCheckpointRequest, ConfigAcknowledgement> record_checkpoint{336};
 
 }  // namespace waybill::messages::config_methods

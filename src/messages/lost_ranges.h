@@ -1,35 +1,40 @@
 #pragma once
 
-#include <algorithm>
-#include <cstdint>
+#include <string_view>
+#include <vector>
 
-#include "messages/config.pb.h"
+#include "base/result.h"
+#include "messages/interval_sets.h"
+#include "messages/lost_ranges.pb.h"
+#include "messages/shard_administration.pb.h"
+#include "rpc/method.h"
 
 namespace waybill::messages {
 
-inline bool has_common_keys(const LostRanges& left, const LostRanges& right) {
-  return std::ranges::any_of(left.intervals(), [&](const Interval& interval) {
-    const auto next =
-        std::ranges::upper_bound(right.intervals(), interval.min(), {}, &Interval::max);
-    return next != right.intervals().end() && next->min() < interval.max();
-  });
+namespace shard_methods {
+
+inline constexpr rpc::Method<ListLostRangesRequest, ListLostRangesReply> list_lost_ranges{440};
+inline constexpr rpc::Method<BeginLoadRequest, BeginLoadReply> begin_load{441, WorkClass::bulk};
+inline constexpr rpc::Method<LoadDocumentsRequest, LoadDocumentsReply> load_documents{
+    442, WorkClass::bulk};
+inline constexpr rpc::Method<FinishLoadRequest, Acknowledgement> finish_load{443};
+
+}  // namespace shard_methods
+
+inline constexpr ErrorCode range_lost_code{9'001'440};
+
+// Returns the keys that a load without BeginLoadRequest.replaces_outdated fills.
+inline std::vector<document::KeyInterval> get_load_intervals(const LostRanges& ranges) {
+  return document::subtract_interval_sets(decode_interval_set(ranges.intervals()),
+                                          decode_interval_set(ranges.outdated_intervals()));
 }
 
-// Returns the loss among `losses` whose load forbids loading `lost` from the files of
-// `files_checksum`, or null. A client may have deleted the documents that such a load has inserted.
-inline const LostRanges* find_conflicting_load(
-    const google::protobuf::RepeatedPtrField<LostRanges>& losses, const LostRanges& lost,
-    std::uint64_t backup_time, std::uint64_t files_checksum) {
-  if (lost.first_backup_time() != 0)
-    return lost.files_checksum() == files_checksum ? nullptr : &lost;
-  const auto found = std::ranges::find_if(losses, [&](const LostRanges& other) {
-    // A backup from between the two losses has other documents than one from before both.
-    return other.preceding_reset_time() >= lost.reset_time() &&
-           other.files_checksum() != files_checksum &&
-           other.first_backup_time() <= lost.reset_time() && backup_time <= other.reset_time() &&
-           has_common_keys(lost, other);
-  });
-  return found == losses.end() ? nullptr : &*found;
+// The refusal of a request that touches a lost range. Drivers do not retry its code.
+inline Error make_lost_range_error(std::string_view shard_name, std::string_view collection_name) {
+  return make_error(range_lost_code,
+                    "{0} has lost documents of {1}. Load them with 'waybill restore --shard {0}', "
+                    "or give them up with 'waybill cluster accept-loss {0}'",
+                    shard_name, collection_name);
 }
 
 }  // namespace waybill::messages

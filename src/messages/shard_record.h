@@ -10,10 +10,6 @@ namespace waybill::messages {
 // In place of its config service's identifier, marks a set that reset-shard has replaced.
 inline constexpr std::uint64_t retired_config_set_id = UINT64_MAX;
 
-// Begins the sessions of `restore --shard`. Their retry records do not expire while the shard's
-// ShardList names unrestored ranges of the collection.
-inline constexpr std::string_view shard_restore_session_prefix = "shard-restore-";
-
 // Returns a record without an identifier.
 inline ShardRecord make_shard_record(const replication::ReplicaSet& replica_set) {
   ShardRecord shard;

@@ -29,13 +29,6 @@ inline StatementResult make_failed_result(Error error) {
   return result;
 }
 
-inline bool is_duplicate_id(const WriteError& error) {
-  if (ErrorCode{error.code()} != ErrorCode::duplicate_key || error.details().empty()) return false;
-  const document::ValueView pattern = document::DocumentView(error.details()).get("keyPattern");
-  return pattern.is_document() && pattern.as_document().count_fields() == 1 &&
-         !pattern.as_document().get("_id").is_missing();
-}
-
 // Bounds the total size of the errors of one command or request: the later ones keep only their
 // codes.
 class ErrorSizeLimit {

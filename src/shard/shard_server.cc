@@ -7,6 +7,7 @@
 #include "shard/administration/config_record.h"
 #include "shard/administration/incarnations.h"
 #include "shard/administration/key_conversion.h"
+#include "shard/administration/lost_ranges.h"
 #include "shard/administration/schema_changes.h"
 #include "shard/administration/shard_claim.h"
 #include "shard/administration/user_replication.h"
@@ -78,6 +79,7 @@ class ShardServer::Components final : StateMachine::Listener {
                    cleaner_),
         schema_changes_(context_, document_writer_),
         key_converter_(context_, document_writer_, server, client),
+        lost_range_loader_(context_, document_writer_, statistics_, server),
         overload_refusals_(
             runtime.get_metrics().get_counter("waybill_shard_overload_refusals_total",
                                               "Requests refused at max_concurrent_requests.")),
@@ -291,6 +293,7 @@ class ShardServer::Components final : StateMachine::Listener {
   Recipient recipient_;
   SchemaChanges schema_changes_;
   KeyConverter key_converter_;
+  LostRangeLoader lost_range_loader_;
   std::size_t request_count_ = 0;
   Counter& overload_refusals_;
   TaskGroup primary_tasks_;

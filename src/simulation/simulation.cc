@@ -8,6 +8,7 @@
 #include "simulation/fault_injector.h"
 #include "simulation/index_workload.h"
 #include "simulation/load_simulation.h"
+#include "simulation/loss_simulation.h"
 #include "simulation/recovery_check.h"
 #include "simulation/restore_workload.h"
 #include "simulation/revocation_workload.h"
@@ -153,23 +154,29 @@ SimulationReport run_in_world(simulated_runtime::World& world, ParameterSource& 
 
 bool draw_load_switch(ParameterSource& source) { return source.draw_switch("load", 0.1); }
 
+bool draw_loss_switch(ParameterSource& source) { return source.draw_switch("lost_ranges", 0.05); }
+
 }  // namespace
 
 SimulationReport run_simulation(std::uint64_t seed, const SimulationOptions& options) {
   simulated_runtime::World world(seed);
   world.set_log_level(options.log_level);
   ParameterSource source(world.get_random().fork(), options.behaviors);
-  return draw_load_switch(source) ? run_in_world<LoadSimulation>(world, source)
+  if (draw_load_switch(source)) return run_in_world<LoadSimulation>(world, source);
+  return draw_loss_switch(source) ? run_in_world<LossSimulation>(world, source)
                                   : run_in_world<FaultSimulation>(world, source);
 }
 
 std::set<std::string> list_behavior_names() {
   simulated_runtime::World fault_world;
   simulated_runtime::World load_world;
+  simulated_runtime::World loss_world;
   ParameterSource source(simulated_runtime::Random(0), {});
   draw_load_switch(source);
+  draw_loss_switch(source);
   const FaultSimulation fault_simulation(fault_world, source);
   const LoadSimulation load_simulation(load_world, source);
+  const LossSimulation loss_simulation(loss_world, source);
   return source.get_weighted_names();
 }
 

@@ -10,9 +10,11 @@ namespace waybill::simulation {
 namespace {
 
 TEST(Simulation, SeedDeterminesTrace) {
-  const SimulationReport report = run_simulation(1);
-  EXPECT_EQ(run_simulation(1).trace_hash, report.trace_hash);
-  EXPECT_NE(run_simulation(2).trace_hash, report.trace_hash);
+  // A loss seed records no history.
+  const SimulationOptions options = {.behaviors = {.disabled_names = {"lost_ranges"}}};
+  const SimulationReport report = run_simulation(1, options);
+  EXPECT_EQ(run_simulation(1, options).trace_hash, report.trace_hash);
+  EXPECT_NE(run_simulation(2, options).trace_hash, report.trace_hash);
   EXPECT_GT(
       std::ranges::count(report.history, checker::Outcome::completed, &checker::Operation::outcome),
       0);
@@ -55,7 +57,7 @@ TEST_P(EmphasizedBehavior, KeepsEveryPromise) {
 INSTANTIATE_TEST_SUITE_P(Rare, EmphasizedBehavior,
                          testing::Values("load", "host_move", "freeze", "emptied_set",
                                          "corrupted_set", "serial_writes", "catalog_commands",
-                                         "revocations"),
+                                         "revocations", "lost_ranges"),
                          [](const auto& test) { return std::string(test.param); });
 
 // Every seed that has failed on some commit. A change to the code changes what a seed does, so a

@@ -10,6 +10,7 @@ import { makeFixtureCluster, unpackDataFixture } from '../operations/data_fixtur
 
 const namespace = 'tracking.shipments';
 const lostSet = /A lost replica set/;
+const lostRange = { code: 9001440, message: /waybill restore --shard shard1/ };
 
 /** Returns a cluster with the documents 0 to 49 on shard0, and 50 to 99 on shard1. */
 async function startLoadedCluster(context) {
@@ -94,18 +95,18 @@ test('an emptied shard fails every path, until it is reset and restored', async 
   assert.deepEqual(await fresh.findOne({ _id: 1 }), { _id: 1, depot: 1 });
 
   await cluster.runCommand('reset-shard', 'shard1', '--yes');
-  assert.equal(await shipments.countDocuments(), 49);
-  await fresh.insertOne({ _id: 50, depot: 'new' });
+  await assert.rejects(shipments.countDocuments(), lostRange);
+  await assert.rejects(fresh.insertOne({ _id: 50, depot: 'new' }), lostRange);
+  assert.equal(await shipments.countDocuments({ _id: { $lt: 50 } }), 49);
   const output = await runTool(cluster, 'restore', '--input', backup, '--shard', 'shard1');
-  assert.match(output, /inserted 49 documents on shard1/);
+  assert.match(output, /inserted 50 documents on shard1/);
   assert.match(output, /Lost: the writes to the ranges of shard1/);
-  // Writes after the backup survive on both shards.
+  // Writes after the backup survive on the other shard.
   assert.equal(await fresh.countDocuments({}, { hint: { depot: 1 } }), 99);
   assert.equal(await fresh.findOne({ _id: 0 }), null);
-  assert.equal((await fresh.findOne({ _id: 50 })).depot, 'new');
   await assert.rejects(
     runTool(cluster, 'restore', '--input', backup, '--shard', 'shard1'),
-    /has been restored since/,
+    /has no lost ranges/,
   );
   await moveRange(client, namespace, ranges[1], 'shard0');
   await runTool(cluster, 'compare-members');
@@ -138,6 +139,8 @@ test('reset-shard leaves an intact shard alone, and lets a lost one be removed',
 
   await restartSet(cluster, 'shard1', removeData);
   await cluster.runCommand('reset-shard', 'shard1', '--yes');
+  await assert.rejects(cluster.runCommand('accept-loss', 'shard1'), /--yes/);
+  await cluster.runCommand('accept-loss', 'shard1', '--yes');
   const admin = client.db('admin');
   await admin.command({ balancerStart: 1 });
   await waitUntil(
@@ -259,7 +262,10 @@ test('format 1 sets get identifiers, unless one was emptied before the upgrade',
   await assert.rejects(shipments.countDocuments({}, { maxTimeMS: 500 }));
   await assert.rejects(cluster.runCommand('status'), /has not confirmed the identity of shard1/);
 
+  await assert.rejects(cluster.runCommand('reset-shard', 'shard1', '--yes'), /finalize-upgrade/);
+  await cluster.runCommand('finalize-upgrade', '--lost-shard', 'shard1');
   await cluster.runCommand('reset-shard', 'shard1', '--yes');
+  await cluster.runCommand('accept-loss', 'shard1', '--yes');
   await runTool(cluster, 'backup', '--output', path.join(cluster.directory, 'backup'));
   await restartSet(cluster, 'shard0', removeData);
   await assert.rejects(runTool(cluster, 'compare-members'), lostSet);
@@ -269,6 +275,7 @@ test('a disk of the lost set cannot join its successor', async (context) => {
   const { cluster, shipments } = await startLoadedCluster(context);
   await restartSet(cluster, 'shard1', (member) => saveData(member).then(() => removeData(member)));
   await cluster.runCommand('reset-shard', 'shard1', '--yes');
+  await cluster.runCommand('accept-loss', 'shard1', '--yes');
   await shipments.insertOne({ _id: 500 });
   const member = (await cluster.getMembers('shard1')).find(({ state }) => state !== 'primary');
   await cluster.killNodes(member);

@@ -90,8 +90,9 @@ for (const archive of await readdir(backupFixtureDirectory)) {
       await rm(path.join(cluster.directory, `shard1-${index}`), { recursive: true });
     }
     await cluster.start();
+    await cluster.runCommand('finalize-upgrade', '--lost-shard', 'shard1');
     await cluster.runCommand('reset-shard', 'shard1', '--yes');
-    await restoreBackup(archive, cluster, '--shard', 'shard1');
+    await restoreBackup(archive, cluster, '--shard', 'shard1', '--assume-same-cluster');
     await assertFixtureContent(await cluster.connect());
   });
 }

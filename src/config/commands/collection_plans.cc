@@ -270,24 +270,6 @@ bool is_database_empty(const Catalog& catalog, const std::string& database) {
   return catalog.databases.contains(database) && catalog.find_collections(database).empty();
 }
 
-messages::CreateIncarnationRequest make_creation_request(const Collection& collection,
-                                                         ShardId owner) {
-  messages::CreateIncarnationRequest request;
-  *request.mutable_metadata() = collection.record.metadata();
-  request.set_shard_version(to_underlying(collection.get_table().get_shard_version(owner)));
-  auto& intervals = *request.mutable_owned_intervals();
-  collection.get_table().visit_ranges(
-      document::key_space_min, document::key_space_max, [&](const routing::RangeView& range) {
-        if (range.shard != owner) return true;
-        if (intervals.empty() || intervals.rbegin()->max() != range.min) {
-          intervals.Add()->set_min(std::string(range.min));
-        }
-        intervals.rbegin()->set_max(std::string(range.max));
-        return true;
-      });
-  return request;
-}
-
 CatalogChange finish_rekeying(const Collection& collection,
                               const std::optional<messages::WriteError>& error) {
   CatalogChange change;

@@ -46,8 +46,4 @@ bool is_database_empty(const Catalog& catalog, const std::string& database);
 CatalogChange finish_rekeying(const Collection& collection,
                               const std::optional<messages::WriteError>& error);
 
-// Returns the request that gives `owner` the collection's metadata and its current ranges.
-messages::CreateIncarnationRequest make_creation_request(const Collection& collection,
-                                                         ShardId owner);
-
 }  // namespace waybill::config

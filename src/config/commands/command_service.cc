@@ -80,10 +80,6 @@ CommandService::CommandService(const Context& context, rpc::Server& server,
   add_planner(server, methods::drop_collection, CommandKind::operation, &plan_drop);
   add_planner(server, methods::enable_sharding, CommandKind::single_change,
               &plan_database_creation);
-  add_planner(server, methods::finish_restore, CommandKind::single_change,
-              &plan_restore_completion);
-  server.register_handler(methods::record_checkpoint,
-                          [this](auto&& request) { return record_checkpoint(context_, request); });
   add_handler(server, methods::change_user, &CommandService::change_user);
   add_handler(server, methods::await_revocations, &CommandService::await_revocations);
   // It needs no other shard's confirmation of the catalog, and a whole shard waits for it.

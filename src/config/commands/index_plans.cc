@@ -345,7 +345,6 @@ messages::CollectionSummary summarize_collection(const Collection& collection) {
   summary.set_range_count(collection.get_table().get_range_count());
   summary.set_is_balancing_disabled(record.is_balancing_disabled());
   summary.set_creation_time(record.creation_time());
-  *summary.mutable_lost_ranges() = record.lost_ranges();
   if (record.has_origin()) *summary.mutable_origin() = record.origin();
   for (const routing::IndexDefinition& index : get_building_indexes(record)) {
     if (!is_id_order_index(index)) *summary.add_building_indexes() = index;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "config/reconciliation/move_history.h"
 #include "routing/routing_delta.h"
 
 namespace waybill::config {
@@ -122,6 +123,7 @@ CatalogChange commit_migration(const Catalog& catalog, const MigrationRecord& mi
     record.set_shard_version(version);
   }
   CatalogChange change = make_routing_change(collection, std::move(delta));
+  record_move(collection, description, version, *change.mutable_collections(0)->mutable_record());
   MigrationRecord& committed = *change.add_migrations() = migration;
   committed.set_state(MigrationRecord::COMMITTED);
   committed.set_routing_version(version);

@@ -197,6 +197,7 @@ Task<Result<messages::ListShardsReply>> ReadService::list_shards(
   if (!status.ok()) reply.set_refusal(status.error().message);
   reply.set_confirms_shards(true);
   reply.set_reports_lost_migrations(true);
+  *reply.mutable_former_config_set_ids() = context_.catalog.cluster.former_config_set_ids();
   reply.set_version(context_.catalog.cluster.shards_version());
   reply.set_last_shard_id(context_.catalog.cluster.last_shard_id());
   reply.set_config_set_id(context_.log.get_replica().get_replica_set().id());

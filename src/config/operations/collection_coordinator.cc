@@ -6,6 +6,7 @@
 #include "config/commands/range_plans.h"
 #include "config/commands/rename_plans.h"
 #include "config/operations/rename_reversal.h"
+#include "config/reconciliation/shard_steps.h"
 #include "messages/shard_methods.h"
 #include "runtime/interruptible.h"
 
@@ -178,7 +179,7 @@ Task<Status> CollectionCoordinator::create_incarnation(const Step& step) {
   std::vector<Task<Result<messages::Acknowledgement>>> calls;
   requests.reserve(owners.size());
   for (const ShardId owner : owners) {
-    requests.push_back(make_creation_request(collection, owner));
+    requests.push_back(make_creation_request(describe_desired_collection(collection, owner)));
     calls.push_back(context_.shards.call_until_answered(owner, shard_methods::create_incarnation,
                                                         requests.back()));
   }

@@ -7,6 +7,7 @@
 #include "config/reconciliation/catalog_verifier.h"
 #include "config/reconciliation/claim_reports.h"
 #include "config/reconciliation/recovery_plan.h"
+#include "config/reconciliation/step_delivery.h"
 #include "config/topology/shard_registration.h"
 #include "messages/shard_methods.h"
 #include "messages/shard_record.h"
@@ -33,6 +34,7 @@ Task<Result<ShardCatalog>> read_shard_catalog(const Context& context,
   replication::ReplicaSetClient set = context.shards.connect_to_set(std::move(replica_set));
   messages::ReadCatalogRequest request;
   request.set_new_config_set_id(new_config_set_id);
+  request.set_continues_repair(true);
   request.set_max_bytes(context.options.recovery_chunk_bytes);
   ShardCatalog catalog;
   do {
@@ -168,24 +170,14 @@ Task<Result<messages::UserList>> read_users(const Context& context,
   co_return co_await call_set(context, set, shard_methods::read_users, listing);
 }
 
-Task<Status> apply_shard_recovery(const Context& context, const messages::ShardRecord& shard,
-                                  const ShardRecovery& recovery) {
+// Leaves the indexes to the coordinator and the repair, which need the catalog.
+Task<Status> send_steps(const Context& context, const DesiredShard& desired,
+                        const ShardCatalog& reported) {
   replication::ReplicaSetClient set =
-      context.shards.connect_to_set(messages::make_replica_set(shard));
-  if (recovery.decision) {
-    messages::FinishMigrationRequest request;
-    *request.mutable_decision() = *recovery.decision;
-    CO_RETURN_IF_ERROR(co_await call_set(context, set, shard_methods::finish_migration, request));
-  }
-  for (const IncarnationId incarnation : recovery.drops) {
-    messages::DropIncarnationRequest request;
-    request.set_incarnation(to_underlying(incarnation));
-    CO_RETURN_IF_ERROR(co_await call_set(context, set, shard_methods::drop_incarnation, request));
-  }
-  for (const routing::CollectionMetadata& metadata : recovery.renames) {
-    messages::RenameIncarnationRequest request;
-    *request.mutable_metadata() = metadata;
-    CO_RETURN_IF_ERROR(co_await call_set(context, set, shard_methods::rename_incarnation, request));
+      context.shards.connect_to_set(messages::make_replica_set(reported.shard()));
+  for (const ShardStep& step : plan_shard_steps(desired, reported)) {
+    if (!std::holds_alternative<messages::SetIndexesRequest>(step.request))
+      CO_RETURN_IF_ERROR(co_await send_step(context, set, step));
   }
   co_return Status();
 }
@@ -283,12 +275,14 @@ Task<Result<std::vector<std::string>>> rebuild_catalog(
     CO_ASSIGN_OR_RETURN(shards, co_await read_catalogs_again(context, *shards));
   }
   CO_ASSIGN_OR_RETURN(RecoveryPlan plan, co_await plan_on_primary(context, shards, discarded));
-  for (std::size_t index = 0; index < shards->size(); ++index) {
-    CO_RETURN_IF_ERROR(
-        co_await apply_shard_recovery(context, (*shards)[index].shard(), plan.shards[index]));
+  // The end of a migration is a round of its own.
+  const int round_count = std::ranges::any_of(*shards, &ShardCatalog::has_migration) ? 2 : 1;
+  for (int round = 0; round < round_count; ++round) {
+    for (std::size_t index = 0; index < shards->size(); ++index)
+      CO_RETURN_IF_ERROR(co_await send_steps(context, plan.shards[index], (*shards)[index]));
+    // The drops and renames have ended further names.
+    CO_ASSIGN_OR_RETURN(shards, co_await read_catalogs_again(context, *shards));
   }
-  // The plan's drops and renames have ended further names.
-  CO_ASSIGN_OR_RETURN(shards, co_await read_catalogs_again(context, *shards));
   CO_ASSIGN_OR_RETURN(const messages::UserList users,
                       co_await read_users(context, *shards, request, notices));
   const int collection_count = plan.change.collections_size();

@@ -35,11 +35,6 @@ messages::ShardList make_shard_list(const Catalog& catalog) {
   *list.mutable_former_config_set_ids() = catalog.cluster.former_config_set_ids();
   for (const auto& [id, record] : catalog.shards) *list.add_shards() = record;
   for (const auto& [name, collection] : catalog.collections) {
-    for (const messages::LostRanges& ranges : collection.record.lost_ranges()) {
-      messages::ShardList::PendingRestore& restore = *list.add_pending_restores();
-      restore.set_incarnation(collection.record.metadata().incarnation());
-      restore.set_lost_ranges(ranges.SerializeAsString());
-    }
     if (const messages::CollectionSummary* replaced = find_replaced_collection(collection.record)) {
       messages::ShardList::PendingRename& rename = *list.add_pending_renames();
       rename.set_incarnation(collection.record.metadata().incarnation());

@@ -3,7 +3,8 @@
 #include <algorithm>
 #include <map>
 
-#include "config/commands/collection_plans.h"
+#include "config/reconciliation/desired_shard.h"
+#include "messages/interval_sets.h"
 
 namespace waybill::config {
 namespace {
@@ -12,10 +13,8 @@ using messages::ShardCatalog;
 
 bool owns_expected_intervals(const Collection& collection, ShardId shard,
                              const ShardCatalog::Collection& part) {
-  return std::ranges::equal(make_creation_request(collection, shard).owned_intervals(),
-                            part.owned_intervals(), [](const auto& left, const auto& right) {
-                              return left.min() == right.min() && left.max() == right.max();
-                            });
+  return describe_desired_collection(collection, shard).owned_intervals ==
+         messages::decode_interval_set(part.owned_intervals());
 }
 
 // The catalog raises a shard version only after the shard has logged a fence, a prepared copy or

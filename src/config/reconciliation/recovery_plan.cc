@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "config/reconciliation/move_history.h"
 #include "routing/routing_delta.h"
 
 namespace waybill::config {
@@ -26,6 +27,15 @@ struct Part {
   std::size_t shard_index;
   const ShardCatalog::Collection& collection;
   std::vector<KeyInterval> owned;
+
+  // The options that the shard has, or will have when its repair has ended.
+  const CollectionMetadata& get_metadata() const {
+    return collection.has_deferred_metadata() ? collection.deferred_metadata()
+                                              : collection.metadata();
+  }
+  bool is_building_index() const {
+    return !collection.has_deferred_metadata() && !collection.building_index_ids().empty();
+  }
 };
 
 // True if `other` owns keys of `migration`, or has prepared to own them in a later migration.
@@ -71,9 +81,10 @@ std::vector<KeyInterval> apply_move(std::vector<KeyInterval> owned,
 }
 
 bool has_built_index(const Part& part, std::uint64_t index_id) {
-  const auto& indexes = part.collection.metadata().indexes();
+  const auto& indexes = part.get_metadata().indexes();
   return std::ranges::count(indexes, index_id, &routing::IndexDefinition::id) > 0 &&
-         std::ranges::count(part.collection.building_index_ids(), index_id) == 0;
+         (!part.is_building_index() ||
+          std::ranges::count(part.collection.building_index_ids(), index_id) == 0);
 }
 
 // By the identifier of their config service.
@@ -127,27 +138,29 @@ class RecoveryPlanner {
       // Shards without ranges hear of no change. Among owners, a rename may be half done.
       CollectionMetadata metadata =
           std::ranges::max_element(parts, {}, [](const Part& part) {
-            const CollectionMetadata& own = part.collection.metadata();
-            return std::tuple(!part.owned.empty(), own.key_version(), own.index_version());
-          })->collection.metadata();
+            return std::tuple(!part.owned.empty(), part.collection.metadata().key_version(),
+                              part.get_metadata().index_version());
+          })->get_metadata();
       if (!dropped_.contains(incarnation)) complete_rename(metadata);
       const std::string& name = metadata.name();
       const bool is_discarded = std::ranges::count(discarded_names, name) > 0;
       const bool has_owner =
           std::ranges::any_of(parts, [](const Part& part) { return !part.owned.empty(); });
       if (dropped_.contains(incarnation)) {
-        drop_parts(parts, fmt::format("{} was being dropped; the drop is complete.", name));
+        plan_.notices.push_back(fmt::format("{} was being dropped; the drop is complete.", name));
       } else if (!has_owner && !cluster_.discarded_shard_names().empty()) {
-        drop_parts(parts, fmt::format("A collection that was once named {} had all its ranges on "
-                                      "the discarded shards.",
-                                      name));
+        plan_.notices.push_back(
+            fmt::format("A collection that was once named {} had all its ranges on "
+                        "the discarded shards.",
+                        name));
       } else if (is_discarded && !make_map(metadata, parts).ok()) {
-        drop_parts(parts, fmt::format("{} is discarded.", name));
+        plan_.notices.push_back(fmt::format("{} is discarded.", name));
       } else {
         RETURN_IF_ERROR(add_collection(metadata, parts));
         if (is_discarded) plan_.notices.push_back(fmt::format("The intact {} is kept.", name));
       }
     }
+    for (DesiredShard& shard : plan_.shards) shard.last_incarnation = cluster_.last_incarnation();
     return std::move(plan_);
   }
 
@@ -177,14 +190,6 @@ class RecoveryPlanner {
         metadata.set_name(rename.target());
       }
     }
-  }
-
-  void drop_parts(const std::vector<Part>& parts, std::string notice) {
-    for (const Part& part : parts) {
-      plan_.shards[part.shard_index].drops.push_back(
-          IncarnationId{part.collection.metadata().incarnation()});
-    }
-    plan_.notices.push_back(std::move(notice));
   }
 
   void add_shard(std::size_t index) {
@@ -227,16 +232,19 @@ class RecoveryPlanner {
     CollectionRecord& record = *added.mutable_record();
     CollectionMetadata& metadata = *record.mutable_metadata() = newest;
     metadata.set_key_version(version_);
-    for (const Part& part : parts) {
-      record.add_named_shard_ids(part.shard_index + 1);
-      if (part.owned.empty()) continue;
-      CollectionMetadata& renamed =
-          plan_.shards[part.shard_index].renames.emplace_back(part.collection.metadata());
-      renamed.set_name(metadata.name());
-      renamed.set_key_version(version_);
-    }
     reconcile_indexes(parts, record);
-    RETURN_IF_ERROR(add_lost_ranges(record));
+    for (const Part& part : parts) {
+      const ShardId shard{static_cast<std::uint32_t>(part.shard_index + 1)};
+      record.add_named_shard_ids(to_underlying(shard));
+      *record.add_move_histories() =
+          make_unknown_history(shard, parts.size() > 1 ? part.collection.shard_version() : 0);
+      DesiredCollection& desired = plan_.shards[part.shard_index].collections.emplace_back();
+      desired.metadata = metadata;
+      desired.owned_intervals = part.owned;
+      document::normalize_intervals(desired.owned_intervals);
+      // A shard without ranges hears of no change.
+      if (!part.owned.empty()) desired.shard_version = desired.routing_version = version_;
+    }
     ASSIGN_OR_RETURN(*added.mutable_delta(), make_map(metadata, parts));
     const std::string database(messages::get_database_part(metadata.name()));
     if (database_names_.insert(database).second) {
@@ -247,27 +255,15 @@ class RecoveryPlanner {
     return {};
   }
 
-  Status add_lost_ranges(CollectionRecord& record) const {
-    for (const auto& [config_set_id, list] : find_latest_lists(shards_)) {
-      for (const messages::ShardList::PendingRestore& restore : list->pending_restores()) {
-        if (restore.incarnation() != record.metadata().incarnation()) continue;
-        if (record.add_lost_ranges()->ParseFromString(restore.lost_ranges())) continue;
-        return make_error(ErrorCode::corruption, "cannot parse the lost ranges of {}",
-                          record.metadata().name());
-      }
-    }
-    return {};
-  }
-
   // Keeps the indexes that every owner has built. The coordinator then removes the others.
   void reconcile_indexes(const std::vector<Part>& parts, CollectionRecord& record) {
     CollectionMetadata& metadata = *record.mutable_metadata();
     auto& indexes = *metadata.mutable_indexes();
     std::uint64_t index_version = metadata.index_version();
     for (const Part& part : parts) {
-      const std::uint64_t own_version = part.collection.metadata().index_version();
-      if (part.owned.empty() || (own_version == metadata.index_version() &&
-                                 part.collection.building_index_ids().empty())) {
+      const std::uint64_t own_version = part.get_metadata().index_version();
+      if (part.owned.empty() ||
+          (own_version == metadata.index_version() && !part.is_building_index())) {
         continue;
       }
       index_version = std::max({index_version, own_version + 1, metadata.index_version() + 1});

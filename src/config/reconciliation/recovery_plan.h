@@ -2,28 +2,21 @@
 
 // Rebuilds a lost catalog from the shards' catalogs, which are the authority on ownership.
 
-#include <optional>
 #include <span>
 #include <string>
 #include <vector>
 
 #include "config/commands/plan.h"
+#include "config/reconciliation/desired_shard.h"
 #include "messages/shard_administration.pb.h"
 
 namespace waybill::config {
 
-// What one shard must log, in this order.
-struct ShardRecovery {
-  std::optional<messages::MigrationDecision> decision;
-  std::vector<IncarnationId> drops;
-  // For RenameIncarnationRequest. The new key_version makes every map from before the loss stale.
-  std::vector<routing::CollectionMetadata> renames;
-};
-
 struct RecoveryPlan {
   // Parallel to the shards' catalogs. The shard at index i gets the identifier i + 1.
-  std::vector<ShardRecovery> shards;
-  // Valid once every shard has logged its part.
+  // The new key_version makes every map from before the loss stale.
+  std::vector<DesiredShard> shards;
+  // Valid once every shard has reached that state, except for its indexes.
   CatalogChange change;
   std::vector<std::string> notices;
 };

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "config/reconciliation/shard_steps.h"
+
 namespace waybill::config {
 namespace {
 
@@ -46,6 +48,22 @@ class RecoveryPlanTest : public testing::Test {
     return plan_recovery(cluster_, shards_, discarded);
   }
 
+  template <typename Request>
+  std::vector<Request> list_requests(const RecoveryPlan& recovery, int shard) const {
+    std::vector<Request> requests;
+    for (const ShardStep& step : plan_shard_steps(recovery.shards[shard], shards_[shard])) {
+      if (const auto* request = std::get_if<Request>(&step.request)) requests.push_back(*request);
+    }
+    return requests;
+  }
+
+  std::vector<IncarnationId> list_drops(const RecoveryPlan& recovery, int shard) const {
+    std::vector<IncarnationId> drops;
+    for (const auto& request : list_requests<messages::DropIncarnationRequest>(recovery, shard))
+      drops.push_back(IncarnationId{request.incarnation()});
+    return drops;
+  }
+
   ClusterRecord cluster_;
   std::vector<ShardCatalog> shards_;
 };
@@ -55,7 +73,7 @@ TEST_F(RecoveryPlanTest, OneTombstoneFinishesTheDropEverywhere) {
   shards_[0].add_dropped_incarnations(7);
   const RecoveryPlan recovery = plan().value();
   EXPECT_TRUE(recovery.change.collections().empty());
-  EXPECT_EQ(recovery.shards[1].drops, std::vector{IncarnationId{7}});
+  EXPECT_EQ(list_drops(recovery, 1), std::vector{IncarnationId{7}});
   EXPECT_EQ(recovery.change.cluster().last_incarnation(), 7);
 }
 
@@ -64,7 +82,8 @@ TEST_F(RecoveryPlanTest, HalfDoneRenameIsCompleted) {
   get_part(1).mutable_metadata()->set_key_version(5);
   const RecoveryPlan recovery = plan().value();
   EXPECT_EQ(recovery.change.collections(0).record().metadata().name(), "tracking.renamed");
-  EXPECT_EQ(recovery.shards[0].renames.at(0).name(), "tracking.renamed");
+  EXPECT_EQ(list_requests<messages::RenameIncarnationRequest>(recovery, 0).at(0).metadata().name(),
+            "tracking.renamed");
 }
 
 TEST_F(RecoveryPlanTest, KeepsOnlyTheIndexesThatEveryOwnerHasBuilt) {
@@ -78,6 +97,17 @@ TEST_F(RecoveryPlanTest, KeepsOnlyTheIndexesThatEveryOwnerHasBuilt) {
   ASSERT_EQ(record.metadata().indexes_size(), 1);
   EXPECT_EQ(record.metadata().indexes(0).id(), 1);
   EXPECT_EQ(record.metadata().index_version(), 4);
+}
+
+TEST_F(RecoveryPlanTest, KeepsTheIndexesThatARepairHasDeferred) {
+  for (const int shard : {0, 1}) add_index(shard, 1);
+  routing::CollectionMetadata& metadata = *get_part(1).mutable_metadata();
+  *get_part(1).mutable_deferred_metadata() = metadata;
+  metadata.clear_indexes();
+  metadata.clear_index_version();
+  const RecoveryPlan recovery = plan().value();
+  EXPECT_EQ(recovery.change.collections(0).record().metadata().indexes_size(), 1);
+  EXPECT_TRUE(recovery.notices.empty());
 }
 
 TEST_F(RecoveryPlanTest, OfTwoPreparedRecipientsTheLaterWins) {
@@ -103,8 +133,8 @@ TEST_F(RecoveryPlanTest, DiscardKeepsAnIntactCollectionOfTheSameName) {
   EXPECT_EQ(plan().error().code, ErrorCode::illegal_operation);
   const RecoveryPlan recovery = plan({"tracking.shipments"}).value();
   EXPECT_EQ(recovery.change.collections(0).record().metadata().incarnation(), 7);
-  EXPECT_TRUE(recovery.shards[0].drops.empty());
-  EXPECT_EQ(recovery.shards[2].drops, std::vector{IncarnationId{6}});
+  EXPECT_TRUE(list_drops(recovery, 0).empty());
+  EXPECT_EQ(list_drops(recovery, 2), std::vector{IncarnationId{6}});
 }
 
 TEST_F(RecoveryPlanTest, OnlyAnUnlistedShardWithoutRangesIsRemoved) {

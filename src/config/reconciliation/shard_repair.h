@@ -5,11 +5,6 @@
 
 namespace waybill::config {
 
-using Intervals = google::protobuf::RepeatedPtrField<messages::Interval>;
-
-// Both are disjoint and in order.
-Intervals subtract_intervals(const Intervals& intervals, const Intervals& removed);
-
 // Compares a shard that may have lost log entries with the catalog, and sends it the next steps
 // that it lacks. The shard repeats the request until there are none.
 Task<Result<messages::ConfirmShardReply>> confirm_shard(

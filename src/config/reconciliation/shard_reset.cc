@@ -1,11 +1,10 @@
 #include "config/reconciliation/shard_reset.h"
 
 #include "config/commands/cluster_plans.h"
-#include "config/commands/collection_plans.h"
 #include "config/commands/range_plans.h"
 #include "config/commands/rename_plans.h"
 #include "config/reconciliation/catalog_verifier.h"
-#include "config/reconciliation/shard_repair.h"
+#include "config/reconciliation/step_delivery.h"
 #include "config/topology/set_retirement.h"
 #include "config/topology/shard_registration.h"
 #include "config/topology/user_replication.h"
@@ -25,14 +24,6 @@ using replication::ReplicaSetClient;
 // Most lost sets never answer again, so only the latest are kept.
 constexpr int max_unretired_count = 16;
 constexpr Duration retirement_interval = 500ms;
-
-bool has_lost_ranges(const Catalog& catalog, std::uint64_t successor_set_id) {
-  return std::ranges::any_of(catalog.collections, [&](const auto& entry) {
-    return std::ranges::any_of(entry.second.record.lost_ranges(), [&](const auto& ranges) {
-      return ranges.successor_set_id() == successor_set_id && ranges.restored_time() == 0;
-    });
-  });
-}
 
 Task<Status> require_no_primary(const Context& context, ShardRecord shard) {
   // Format 1 has no identifier by which to tell the registered set from its successor.
@@ -87,38 +78,18 @@ CatalogChange postpone_renames(const Catalog& catalog, ShardId shard) {
 // the old set.
 Task<Status> recreate_collections(const Context& context, ShardId shard,
                                   ReplicaSetClient& successor) {
-  std::vector<Task<Result<messages::Acknowledgement>>> calls;
-  for (const auto& [name, collection] : context.catalog.collections) {
-    if (std::ranges::count(collection.record.named_shard_ids(), to_underlying(shard)) == 0)
-      continue;
-    if (collection.record.state() == CollectionRecord::DROPPING) {
-      messages::DropIncarnationRequest drop;
-      drop.set_incarnation(to_underlying(collection.get_incarnation()));
-      calls.push_back(call_set(context, successor, shard_methods::drop_incarnation, drop));
-    } else {
-      calls.push_back(call_set(context, successor, shard_methods::create_incarnation,
-                               make_creation_request(collection, shard)));
-    }
-  }
-  for (auto& call : calls) CO_RETURN_IF_ERROR(co_await call);
+  const std::vector<ShardStep> steps =
+      plan_shard_steps(describe_desired_shard(context.catalog, shard), messages::ShardCatalog());
+  for (const ShardStep& step : steps)
+    CO_RETURN_IF_ERROR(co_await send_step(context, successor, step));
   co_return Status();
 }
 
-Plan plan_shard_reset(const Catalog& catalog, const ReplicaSet& successor, HybridTime now) {
+Plan plan_shard_reset(const Catalog& catalog, const ReplicaSet& successor) {
   ASSIGN_OR_RETURN(CatalogChange change, plan_shard_replacement(catalog, successor));
   if (change.lost_shards().empty()) return change;
   const ShardId shard{change.lost_shards(0)};
   const ShardRecord& lost = catalog.shards.at(shard);
-  for (const auto& [name, collection] : catalog.collections) {
-    if (!collection.is_visible() || collection.get_table().get_range_count(shard) == 0) continue;
-    messages::LostRanges& ranges =
-        *edit_collection(collection, change).mutable_record()->add_lost_ranges();
-    ranges.set_shard_name(lost.name());
-    ranges.set_successor_set_id(successor.id());
-    ranges.set_lost_set_id(lost.set_id());
-    ranges.set_reset_time(to_underlying(now));
-    *ranges.mutable_intervals() = make_creation_request(collection, shard).owned_intervals();
-  }
   auto& unretired = *change.mutable_cluster()->mutable_unretired_sets();
   if (lost.set_id() != 0) *unretired.Add() = lost;
   if (unretired.size() > max_unretired_count) unretired.erase(unretired.begin());
@@ -146,9 +117,8 @@ Task<Status> replace_lost_shard(const Context& context, const ReplicaSet& replic
       no_deadline, [&]() -> Plan { return postpone_renames(catalog, shard); }));
   ReplicaSetClient successor = context.shards.connect_to_set(replica_set);
   CO_RETURN_IF_ERROR(co_await recreate_collections(context, shard, successor));
-  co_return co_await context.log.reach_goal(no_deadline, [&] {
-    return plan_shard_reset(catalog, replica_set, context.runtime.get_hybrid_clock().get_time());
-  });
+  co_return co_await context.log.reach_goal(no_deadline,
+                                            [&] { return plan_shard_reset(catalog, replica_set); });
 }
 
 Task<> retire_set(const Context& context, ShardRecord lost) {
@@ -169,43 +139,6 @@ Task<> retire_set(const Context& context, ShardRecord lost) {
   });
 }
 
-// A key that was lost twice is loaded once, because a client may delete its document in between.
-void remove_loaded_intervals(const CollectionRecord& record, messages::LostRanges& ranges) {
-  for (const messages::LostRanges& other : record.lost_ranges()) {
-    if (other.reset_time() != ranges.reset_time() &&
-        other.preceding_reset_time() >= ranges.reset_time() &&
-        other.files_checksum() == ranges.files_checksum()) {
-      *ranges.mutable_intervals() = subtract_intervals(ranges.intervals(), other.intervals());
-    }
-  }
-}
-
-// Applies `edit(const CollectionRecord&, LostRanges&)`, which returns false if another command has
-// preceded this one, to the loss that `load` names. Plans nothing if the collection has been
-// dropped.
-template <typename Edit>
-Plan plan_load_step(const Catalog& catalog, const messages::LoadReference& load, Edit edit) {
-  CatalogChange change;
-  for (const auto& [name, collection] : catalog.collections) {
-    if (!collection.is_visible() ||
-        collection.get_incarnation() != IncarnationId{load.incarnation()})
-      continue;
-    CollectionRecord& record = *edit_collection(collection, change).mutable_record();
-    for (messages::LostRanges& ranges : *record.mutable_lost_ranges()) {
-      if (ranges.successor_set_id() != load.successor_set_id() ||
-          ranges.reset_time() != load.reset_time()) {
-        continue;
-      }
-      if (ranges.restored_time() != 0 || ranges.load_number() > load.load_number() ||
-          !edit(record, ranges)) {
-        return make_error(ErrorCode::conflicting_operation_in_progress,
-                          "another restore --shard has taken over the load of {}", name);
-      }
-    }
-  }
-  return change;
-}
-
 }  // namespace
 
 Task<Result<ShardRecord>> reset_shard(const Context& context, CommandRunner& commands,
@@ -221,14 +154,17 @@ Task<Result<ShardRecord>> reset_shard(const Context& context, CommandRunner& com
   if (registered->set_id() != set_id) {
     const ShardRecord former = *registered;
     CO_RETURN_IF_ERROR(co_await require_no_primary(context, former));
+    CO_RETURN_IF_ERROR(check_lost_ranges_enabled(context));
     // A successor that the command refuses must not cost the former members.
     CO_RETURN_IF_ERROR(plan_succession(catalog, request.name(), successor));
     CO_RETURN_IF_ERROR(co_await retire_former_members(context, former, successor.shard(),
                                                       request.are_former_members_stopped()));
   }
+  CO_ASSIGN_OR_RETURN(const messages::ListLostRangesReply lost,
+                      co_await call_set(context, set, shard_methods::list_lost_ranges, {}));
   const auto planner = [&]() -> Plan {
     ASSIGN_OR_RETURN(const ShardRecord* shard, catalog.resolve_shard(request.name()));
-    if (shard->set_id() == set_id && !has_lost_ranges(catalog, set_id)) {
+    if (shard->set_id() == set_id && lost.collections().empty()) {
       return make_error(ErrorCode::illegal_operation,
                         "{} has its registered replica set and no ranges to restore; nothing was "
                         "changed",
@@ -248,60 +184,6 @@ Task<Result<ShardRecord>> reset_shard(const Context& context, CommandRunner& com
   CO_RETURN_IF_ERROR(co_await replace_lost_shard(context, replica_set));
   CO_ASSIGN_OR_RETURN(registered, catalog.resolve_shard(request.name()));
   co_return *registered;
-}
-
-Plan plan_restore_completion(const Catalog& catalog,
-                             const messages::FinishRestoreRequest& request) {
-  const std::uint64_t backup_time = request.backup_time();
-  return plan_load_step(
-      catalog, request.load(), [&](const CollectionRecord& record, messages::LostRanges& ranges) {
-        if (request.is_start()) {
-          if (ranges.load_number() == request.load().load_number()) return false;
-          if (messages::find_conflicting_load(record.lost_ranges(), ranges, backup_time,
-                                              request.files_checksum()) != nullptr) {
-            return false;
-          }
-          if (ranges.first_backup_time() == 0) {
-            ranges.set_first_backup_time(backup_time);
-            ranges.set_files_checksum(request.files_checksum());
-            ranges.set_preceding_reset_time(
-                std::ranges::max_element(record.lost_ranges(), {},
-                                         &messages::LostRanges::reset_time)
-                    ->reset_time());
-          }
-          ranges.set_load_number(request.load().load_number());
-          remove_loaded_intervals(record, ranges);
-        } else {
-          ranges.set_restored_time(backup_time);
-          ranges.clear_checkpoints();
-        }
-        return true;
-      });
-}
-
-Plan plan_checkpoint(const Catalog& catalog, const messages::RecordCheckpointRequest& request) {
-  return plan_load_step(catalog, request.load(),
-                        [&](const CollectionRecord& /*record*/, messages::LostRanges& ranges) {
-                          const messages::LoadCheckpoint& checkpoint = request.checkpoint();
-                          const auto stored = std::ranges::find(
-                              *ranges.mutable_checkpoints(), checkpoint.file_checksum(),
-                              &messages::LoadCheckpoint::file_checksum);
-                          if (stored == ranges.mutable_checkpoints()->end()) {
-                            *ranges.add_checkpoints() = checkpoint;
-                          } else if (stored->sequence() < checkpoint.sequence()) {
-                            *stored = checkpoint;
-                          }
-                          return true;
-                        });
-}
-
-Task<Result<messages::ConfigAcknowledgement>> record_checkpoint(
-    const Context& context, const messages::RecordCheckpointRequest& request) {
-  const MonotonicTime deadline = context.runtime.get_deadline_after(context.options.request_wait);
-  CO_RETURN_IF_ERROR(co_await context.verifier.wait_until_verified(deadline));
-  CO_RETURN_IF_ERROR(co_await context.log.commit_plan(
-      deadline, [&] { return plan_checkpoint(context.catalog, request); }));
-  co_return messages::ConfigAcknowledgement();
 }
 
 Task<> retire_lost_sets(const Context& context) {

@@ -14,11 +14,6 @@ Task<Result<messages::ShardRecord>> reset_shard(const Context& context, CommandR
                                                 const messages::AddShardRequest& request,
                                                 replication::ReplicaSetClient& set);
 
-Plan plan_restore_completion(const Catalog& catalog, const messages::FinishRestoreRequest& request);
-Plan plan_checkpoint(const Catalog& catalog, const messages::RecordCheckpointRequest& request);
-Task<Result<messages::ConfigAcknowledgement>> record_checkpoint(
-    const Context& context, const messages::RecordCheckpointRequest& request);
-
 // For the primary: calls each of ClusterRecord.unretired_sets until it has logged its retirement.
 Task<> retire_lost_sets(const Context& context);
 

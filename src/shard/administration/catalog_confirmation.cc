@@ -17,8 +17,10 @@ messages::ConfirmShardRequest make_request(const LogContext& context) {
   messages::ConfirmShardRequest request;
   messages::ShardCatalog& catalog = *request.mutable_catalog() = describe_catalog(context);
   catalog.clear_dropped_incarnations();
-  for (messages::ShardCatalog::Collection& collection : *catalog.mutable_collections())
+  for (messages::ShardCatalog::Collection& collection : *catalog.mutable_collections()) {
     collection.mutable_metadata()->clear_indexes();
+    collection.clear_deferred_metadata();
+  }
   return request;
 }
 

@@ -1,6 +1,7 @@
 #include "shard/administration/incarnations.h"
 
 #include "shard/administration/config_record.h"
+#include "shard/administration/lost_ranges.h"
 #include "shard/conversions.h"
 #include "shard/ownership/catalog_changes.h"
 #include "shard/sessions/session_records.h"
@@ -56,6 +57,7 @@ Status stage_repair(WriteBatch& write_batch, const Collection& collection,
     orphaned.apply_edit(orphaned.plan_removal(interval));
   for (const KeyInterval& interval : orphaned.get_intervals())
     *record.add_orphaned_ranges() = encode_interval(interval);
+  update_lost_ranges(context, request, collection.owned.get_intervals(), record);
   const IncarnationId incarnation = collection.schema->incarnation;
   stage_collection(write_batch, incarnation, record);
   stage_ownership(write_batch, incarnation, edit);
@@ -79,6 +81,7 @@ Task<Status> create_incarnation(LogContext& context,
     *record.mutable_metadata() = request.metadata();
     record.set_shard_version(request.shard_version());
     record.set_has_current_keys(true);
+    update_lost_ranges(context, request, {}, record);
     stage_collection(write_batch, incarnation, record);
     stage_ownership(write_batch, incarnation,
                     {.inserted = decode_intervals(request.owned_intervals())});

@@ -284,6 +284,7 @@ class IndexBuild {
     CollectionRecord record = collection->record;
     record.clear_building_index_ids();
     record.clear_index_build_position();
+    record.clear_deferred_metadata();
     stage_collection(write_batch_, incarnation_, record);
     return {};
   }

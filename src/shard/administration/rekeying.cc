@@ -1,3 +1,4 @@
+#include "messages/lost_ranges.h"
 #include "messages/write_error.h"
 #include "runtime/executor.h"
 #include "shard/administration/operation_runner.h"
@@ -56,6 +57,8 @@ class Rekeying {
     if (!status.ok() && is_internal_code(status.error().code)) co_return status;
     const WriteBatch::Step finish = [&] { return stage_outcome(status); };
     CO_RETURN_IF_ERROR(co_await commit_required_step(write_batch_, finish));
+    if (status.ok())
+      WAYBILL_LOG(context_.runtime, info, "collection_rekeyed", "collection={}", new_schema_->name);
     co_return status;
   }
 
@@ -95,6 +98,11 @@ class Rekeying {
     if (!collection->owned.contains(KeyInterval())) {
       return make_error(ErrorCode::shard_behind, "this member does not own all of {}",
                         request_.metadata().name());
+    }
+    // A repair keeps the loss, which is of all keys because the collection was one range.
+    if (!request_.is_repair() && !collection->lost.empty()) {
+      return messages::make_lost_range_error(context_.replica.get_replica_set().name(),
+                                             request_.metadata().name());
     }
     if (!request_.is_repair() &&
         request_.metadata().index_version() < record.metadata().index_version()) {
@@ -249,6 +257,8 @@ class Rekeying {
       WAYBILL_PROBE(context_.runtime, "shard_collection_rekeyed");
       *record.mutable_metadata() = request_.metadata();
       record.set_shard_version(request_.shard_version());
+      if (request_.has_deferred_metadata())
+        *record.mutable_deferred_metadata() = request_.deferred_metadata();
       record.clear_recent_changes();
       record.clear_index_build_position();
       context_.catalog.block_requests(incarnation_);

@@ -83,6 +83,8 @@ messages::ShardCatalog describe_catalog(const LogContext& context,
     *added.mutable_metadata() = collection.record.metadata();
     added.set_shard_version(collection.record.shard_version());
     *added.mutable_building_index_ids() = collection.record.building_index_ids();
+    if (has_deferred_indexes(collection.record) && !collection.owned.empty())
+      *added.mutable_deferred_metadata() = collection.record.deferred_metadata();
     for (const KeyInterval& interval : collection.owned.get_intervals()) {
       *added.add_owned_intervals() = encode_interval(interval);
     }
@@ -159,8 +161,14 @@ Task<Result<messages::ShardCatalog>> read_catalog(LogContext& context,
     const std::uint64_t id = request.new_config_set_id();
     if (id == 0) return {};
     if (id != messages::retired_config_set_id) RETURN_IF_ERROR(check_not_retired(context));
-    // The new catalog is built from the shards.
-    return stage_config_set_id(write_batch, id, true);
+    const auto lacks_indexes = [](const auto& entry) {
+      return has_deferred_indexes(entry.second.record) && !entry.second.owned.empty();
+    };
+    // The new catalog is built from the shards, so the shard lacks nothing else of it.
+    const bool is_confirmed =
+        !request.continues_repair() ||
+        std::ranges::none_of(context.catalog.get_collections(), lacks_indexes);
+    return stage_config_set_id(write_batch, id, is_confirmed);
   };
   CO_RETURN_IF_ERROR(co_await write_batch.commit_step(claim));
   messages::ShardCatalog description;

@@ -1,6 +1,7 @@
 #include "shard/migration/donor.h"
 
 #include "base/work_sizes.h"
+#include "messages/lost_ranges.h"
 #include "shard/ownership/catalog_changes.h"
 
 namespace waybill::shard {
@@ -21,6 +22,10 @@ Result<const Collection*> Donor::check_transfer(
       collection->record.metadata().key_version() != request.key_version()) {
     return make_error(ErrorCode::migration_finished,
                       "the donor does not own the range of migration {}", request.migration_id());
+  }
+  if (collection->lost.overlaps(decode_interval(request.interval()))) {
+    return messages::make_lost_range_error(context_.replica.get_replica_set().name(),
+                                           collection->schema->name);
   }
   return collection;
 }

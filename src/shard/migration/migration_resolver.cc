@@ -45,7 +45,7 @@ Status MigrationResolver::stage_decision(WriteBatch& write_batch,
     const IntervalSet::Edit edit = is_donor ? collection.owned.plan_removal(interval)
                                             : collection.owned.plan_addition(interval);
     stage_ownership(write_batch, incarnation, edit);
-    Collection moved{record, collection.schema, collection.owned};
+    Collection moved{record, collection.schema, collection.owned, collection.lost};
     moved.owned.apply_edit(edit);
     context_.catalog.anticipate_move(std::move(moved));
     if (!is_donor) ownership_check_.expedite_writes();

@@ -1,5 +1,6 @@
 #include "shard/migration/recipient.h"
 
+#include "messages/lost_ranges.h"
 #include "messages/shard_methods.h"
 #include "messages/shard_record.h"
 #include "shard/migration/chunk_writer.h"
@@ -60,8 +61,10 @@ Task<Status> Recipient::run_migration(MigrationDescription migration) {
   WAYBILL_LOG(context_.runtime, warning, "migration_failed", "id={} {}", migration.id(), reason);
   // Config aborts on this answer, and needs its code to tell that another attempt is pointless.
   const ErrorCode code = status.error().code;
-  if (code == ErrorCode::exceeded_memory_limit || code == ErrorCode::out_of_disk_space)
+  if (code == ErrorCode::exceeded_memory_limit || code == ErrorCode::out_of_disk_space ||
+      code == messages::range_lost_code) {
     co_return status;
+  }
   resolver_.propose_abort(migration.id(), reason);
   co_return make_error(ErrorCode::operation_failed, "migration {} failed: {}", migration.id(),
                        reason);

@@ -2,6 +2,19 @@
 
 namespace waybill::shard {
 
+bool has_deferred_indexes(const CollectionRecord& record) {
+  const std::uint64_t deferred_version = record.deferred_metadata().index_version();
+  const std::uint64_t version = record.metadata().index_version();
+  return record.has_deferred_metadata() &&
+         (version < deferred_version ||
+          (version == deferred_version && !record.building_index_ids().empty()));
+}
+
+Catalog::Catalog(Runtime& runtime)
+    : changed_(runtime),
+      lost_collection_count_(runtime.get_metrics().get_gauge(
+          "waybill_lost_collections", "Collections that have lost ranges on this shard.")) {}
+
 const Collection* Catalog::find_collection(IncarnationId incarnation) const {
   const auto found = collections_.find(incarnation);
   return found == collections_.end() ? nullptr : &found->second;
@@ -71,6 +84,8 @@ Status Catalog::apply_mutation(const Mutation& mutation) {
 
 Status Catalog::apply_collection(IncarnationId incarnation, std::string_view value) {
   ASSIGN_OR_RETURN(CollectionRecord record, parse_record<CollectionRecord>(value));
+  if (const Collection* former = find_collection(incarnation); former && !former->lost.empty())
+    lost_collection_count_.add_value(-1);
   if (record.is_dropped()) {
     collections_.erase(incarnation);
     tombstones_.insert(incarnation);
@@ -82,6 +97,9 @@ Status Catalog::apply_collection(IncarnationId incarnation, std::string_view val
       previous.index_version() != record.metadata().index_version()) {
     ASSIGN_OR_RETURN(collection.schema, Schema::compile(record.metadata()));
   }
+  collection.lost = {};
+  collection.lost.apply_edit({.inserted = decode_intervals(record.lost_ranges().intervals())});
+  if (!collection.lost.empty()) lost_collection_count_.add_value(1);
   collection.record = std::move(record);
   return {};
 }
@@ -98,6 +116,7 @@ Status Catalog::apply_migration(std::string_view value) {
 
 void Catalog::clear() {
   collections_.clear();
+  lost_collection_count_.set_value(0);
   tombstones_.clear();
   users_ = {};
   migration_.Clear();

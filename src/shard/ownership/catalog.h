@@ -20,7 +20,12 @@ struct Collection {
   CollectionRecord record;
   std::shared_ptr<const Schema> schema;
   IntervalSet owned;
+  // The subset of `owned` that record.lost_ranges lists.
+  IntervalSet lost;
 };
+
+// True while the collection lacks indexes that a repair's re-keying has left to a later step.
+bool has_deferred_indexes(const CollectionRecord& record);
 
 // The applied catalog keys, parsed. Pointers into it are valid until the next suspension.
 //
@@ -30,7 +35,7 @@ struct Collection {
 // already made it final, so both of its effects start with the append, through anticipate_move.
 class Catalog {
  public:
-  explicit Catalog(Runtime& runtime) : changed_(runtime) {}
+  explicit Catalog(Runtime& runtime);
 
   // Returns null for an unknown or a dropped incarnation.
   const Collection* find_collection(IncarnationId incarnation) const;
@@ -105,6 +110,7 @@ class Catalog {
   std::set<IncarnationId> paused_incarnations_;
   const KeyInterval all_keys_;
   Condition changed_;
+  Gauge& lost_collection_count_;
 };
 
 }  // namespace waybill::shard

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/scoped_count.h"
+#include "messages/lost_ranges.h"
 #include "routing/routing_delta.h"
 
 namespace waybill::shard {
@@ -12,6 +13,14 @@ bool is_fenced(const KeyInterval& fence, const KeyAccess& access) {
   return std::ranges::any_of(access.keys, [&](auto key) { return fence.contains(key); }) ||
          std::ranges::any_of(access.intervals,
                              [&](const KeyInterval& interval) { return fence.overlaps(interval); });
+}
+
+// Without intervals, restrict_to_owned stands for all owned keys.
+bool is_lost(const IntervalSet& lost, const KeyAccess& access) {
+  return (access.restrict_to_owned && access.intervals.empty()) ||
+         std::ranges::any_of(access.keys, [&](auto key) { return lost.contains(key); }) ||
+         std::ranges::any_of(access.intervals,
+                             [&](const KeyInterval& interval) { return lost.overlaps(interval); });
 }
 
 }  // namespace
@@ -42,6 +51,7 @@ Verdict check_request(const Catalog& catalog, const messages::RequestHeader& hea
   if (!is_owned(collection->owned, access)) {
     return is_router_ahead ? Verdict::behind : Verdict::misrouted;
   }
+  if (!collection->lost.empty() && is_lost(collection->lost, access)) return Verdict::lost;
   return Verdict::serve;
 }
 
@@ -150,6 +160,12 @@ Error OwnershipCheck::describe_refusal(Verdict verdict, const messages::RequestH
     // With no decision to await, the shard may have lost a range that has since moved on.
     if (catalog_.get_migration().phase() == MigrationRecord::NONE) error.detail = "no migration";
     return error;
+  }
+  if (verdict == Verdict::lost) {
+    WAYBILL_PROBE(runtime_, "shard_lost_range_refused");
+    return messages::make_lost_range_error(
+        options_.replication.initial_set.name(),
+        catalog_.find_latest_collection(IncarnationId{incarnation})->schema->name);
   }
   if (verdict == Verdict::fenced) {
     return make_error(ErrorCode::unavailable, "a key of incarnation {} is fenced", incarnation);

@@ -25,7 +25,16 @@ struct KeyAccess {
 
 bool is_owned(const IntervalSet& owned, const KeyAccess& access);
 
-enum class Verdict : std::uint8_t { serve, dropped, stale, stale_users, behind, fenced, misrouted };
+enum class Verdict : std::uint8_t {
+  serve,
+  dropped,
+  stale,
+  stale_users,
+  behind,
+  fenced,
+  misrouted,
+  lost
+};
 
 // The version and ownership check.
 Verdict check_request(const Catalog& catalog, const messages::RequestHeader& header,

@@ -1,7 +1,5 @@
 #include "shard/sessions/session_expiry.h"
 
-#include "messages/shard_record.h"
-#include "shard/administration/config_record.h"
 #include "shard/ownership/catalog_changes.h"
 #include "shard/sessions/session_records.h"
 #include "shard/state/paced_read.h"
@@ -22,27 +20,10 @@ MarkAction choose_action(const LogContext& context, const HighWaterMark& mark) {
                                                                 : MarkAction::keep;
 }
 
-// Whether a repetition of `restore --shard` may still send this session's last batch.
-Result<bool> is_restore_pending(WriteBatch& write_batch, std::string_view mark_key) {
-  const auto [incarnation, session] = split_key(high_water_mark_tag, mark_key);
-  if (!session.starts_with(messages::shard_restore_session_prefix)) return false;
-  ASSIGN_OR_RETURN(const ConfigRecord record, read_config_record(write_batch));
-  for (const auto& restore : record.shard_list().pending_restores()) {
-    messages::LostRanges lost;
-    if (IncarnationId{restore.incarnation()} == incarnation &&
-        lost.ParseFromString(restore.lost_ranges()) && lost.restored_time() == 0) {
-      return true;
-    }
-  }
-  return false;
-}
-
 Status expire_mark(WriteBatch& write_batch, const storage::KeyValue& entry) {
   const LogContext& context = write_batch.get_context();
   ASSIGN_OR_RETURN(const HighWaterMark scanned, parse_record<HighWaterMark>(entry.value));
   if (choose_action(context, scanned) == MarkAction::keep) return {};
-  ASSIGN_OR_RETURN(const bool is_needed, is_restore_pending(write_batch, entry.key));
-  if (is_needed) return {};
   ASSIGN_OR_RETURN(const std::optional<HighWaterMark> mark,
                    read_high_water_mark(write_batch, entry.key));
   const MarkAction action = mark ? choose_action(context, *mark) : MarkAction::keep;

@@ -117,38 +117,6 @@ TEST_F(SessionsTest, RecordsExpireBeforeTheirMark) {
   EXPECT_EQ(shards_[0]->count_keys("m"), 0);
 }
 
-TEST_F(SessionsTest, RecordsOfAShardRestoreExpireOnlyAfterItsCompletion) {
-  options_.record_retention = 2min;
-  options_.mark_retention = 4min;
-  restart_shard(0);
-  const auto publish_loss = [&](std::uint64_t version, std::uint64_t restored_time) {
-    messages::LostRanges lost;
-    lost.set_restored_time(restored_time);
-    messages::ClaimShardRequest claim;
-    claim.set_config_set_id(1);
-    ASSERT_TRUE(call_shard(0, methods::claim_shard, claim).ok());
-    claim.mutable_history()->set_version(version);
-    auto& restore = *claim.mutable_shard_list()->add_pending_restores();
-    restore.set_incarnation(metadata_.incarnation());
-    restore.set_lost_ranges(lost.SerializeAsString());
-    ASSERT_TRUE(call_shard(0, methods::claim_shard, claim).ok());
-  };
-  publish_loss(1, 0);
-  messages::Statement statement = make_insert(0);
-  statement.set_index(5000);
-  messages::WriteRequest request = make_write(statement);
-  request.mutable_identity()->set_session(std::string(messages::shard_restore_session_prefix));
-  ASSERT_EQ(send_write(0, request)->count(), 1);
-  ASSERT_EQ(send_write(0, make_write(make_insert(1)))->count(), 1);
-  world_.run_for(7min);
-  EXPECT_EQ(shards_[0]->count_keys("m"), 1);
-  EXPECT_EQ(send_write(0, request)->count(), 1);
-  publish_loss(2, 1);
-  world_.run_for(2min);
-  EXPECT_EQ(shards_[0]->count_keys("m"), 0);
-  EXPECT_EQ(shards_[0]->count_keys("r"), 0);
-}
-
 TEST_F(SessionsTest, MoveDoesNotAgeRecords) {
   // Shard 0 sweeps just after the write, and shard 1 just after the move.
   for (int shard = 0; shard < 2; ++shard) {

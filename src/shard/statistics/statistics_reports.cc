@@ -61,7 +61,10 @@ Task<Result<messages::StatisticsReply>> Statistics::get_statistics() {
   // The first interval of a term holds the failover's gap, or its backlog.
   reply.set_is_load_incomplete(load_interval_count_ < 2);
   for (const auto& [incarnation, collection] : context_.catalog.get_collections()) {
-    *reply.add_collections() = describe_collection(collection);
+    messages::CollectionStatistics& added = *reply.add_collections() =
+        describe_collection(collection);
+    // The balancer would fill the shard, and merge the lost ranges.
+    if (!collection.lost.empty()) added.set_is_size_complete(false);
   }
   co_return reply;
 }

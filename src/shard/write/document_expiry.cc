@@ -68,6 +68,8 @@ std::vector<ExpiryPass> plan_passes(const LogContext& context) {
   for (const auto& [incarnation, collection] : context.catalog.get_collections()) {
     // A config service of an earlier release does not suspend the expiry of a building index.
     if (!collection.record.building_index_ids().empty()) continue;
+    // An outdated copy of a lost range could expire documents whose dates have since changed.
+    if (!collection.lost.empty()) continue;
     for (std::string& filter : collection.schema->indexes.get_expiry_filters(now_ms)) {
       passes.push_back({collection.schema, std::move(filter)});
     }

@@ -324,10 +324,7 @@ class StatementBatch {
     StatementResult& result = *reply_.add_results();
     result = outcome.ok() ? *std::move(outcome)
                           : messages::make_failed_result(std::move(outcome).error());
-    // A restore needs the details to tell an existing document from a refused one. Their size is
-    // bounded by that of the request's `_id` values.
-    if (!request_.is_restore() || !messages::is_duplicate_id(result.error()))
-      error_size_limit_.limit_error(result);
+    error_size_limit_.limit_error(result);
     if (!result.is_attempt_void()) session.record_result(index, min, max, result);
     return {};
   }

@@ -15,7 +15,7 @@ import time
 from archive_support import take_backup
 from harness import IS_CONTROL, run_case, run_waybill
 from pymongo.errors import DuplicateKeyError, PyMongoError
-from recovery_support import reboot_set, remove_data, restore_data, save_data
+from recovery_support import accept_lost_entries, reboot_set, remove_data, restore_data, save_data
 from saved_state import SavedDeployment
 
 HAS_SURVIVOR = "--survivor" in sys.argv
@@ -104,8 +104,9 @@ def case():
             (restore_data if has_copy else remove_data)(member)
 
         reboot_set(deployment, "shard0", change_member)
+        accept_lost_entries(deployment, "shard0")
         deployment.wait_for_members("shard0")
-        time.sleep(1)
+        deployment.run("finalize-upgrade")
         arguments = [*deployment.target_arguments, "--input", backup_directory, "--shard", "shard0"]
         result = run_waybill("restore", *arguments, check=False)
         print(f"restore exits with {result.returncode}: {result.stdout}{result.stderr}")

@@ -10,8 +10,8 @@ Got: code 262, because the new members held the collection under the target's na
 
 from archive_support import take_backup
 from deployment import Deployment
-from harness import IS_CONTROL, run_case, run_waybill, wait_until
-from recovery_support import call_or_none, reboot_set, remove_data
+from harness import IS_CONTROL, run_case, wait_until
+from recovery_support import call_or_none, reset_shard, restore_shard
 
 
 def case():
@@ -27,13 +27,10 @@ def case():
         rename = {"renameCollection": "app.staging", "to": "live.parcels", "dropTarget": True}
         call_or_none("rename", lambda: client.admin.command(rename))
         if not IS_CONTROL:
-            reboot_set(deployment, "shard0", remove_data)
-            deployment.run("reset-shard", "shard0", "--yes")
+            reset_shard(deployment, "shard0")
+            assert restore_shard(deployment, "shard0", backup).returncode == 0
         if not call_or_none("insert", lambda: client.app.staging.insert_one({"_id": 2})):
             return "app.staging is not served, although its only shard is healthy"
-        if not IS_CONTROL:
-            arguments = [*deployment.target_arguments, "--input", backup, "--shard", "shard0"]
-            run_waybill("restore", *arguments)
         for member in deployment.sets["shard1"]:
             member.start()
         wait_until(lambda: not client.app.list_collection_names(), "the rename to end")

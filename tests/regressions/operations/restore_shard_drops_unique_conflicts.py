@@ -51,8 +51,15 @@ def case():
                 check=False,
             )
             print(f"restore exited with {restore.returncode}: {restore.stdout}")
+            if restore.returncode != 0:
+                assert "100 documents were refused" in restore.stdout
+                cluster.run("accept-loss", "shard0", "--yes")
+                count = items.count_documents({})
+                return (
+                    count != 100 and f"{count} documents, expected the 100 that the index accepts"
+                )
             found_count = len(list(items.find({"is_current": True})))
-            if restore.returncode == 0 and found_count != 100:
+            if found_count != 100:
                 return (
                     f"restore exited with 0, but {found_count} of 100 unchanged, backed-up "
                     "documents exist"

@@ -3,17 +3,20 @@ not logged and cannot be restored (operations.md, "Recover from a lost majority"
 
 One follower of shard0 stops. The range moves to shard1, which acknowledges 100 inserts and a
 delete; a backup holds them. The range moves back, and shard0 recovers from that follower.
-Expected: shard_ranges_lost is logged, and restore --shard loads the backup's documents.
+Expected: reads are refused, and shard_ranges_lost is logged. restore --shard loads the backup's
+documents, but deletes the former copy only with --replace-outdated.
+With --accept-loss, the operator keeps the former copy instead.
 --control stops the follower after the first move.
 """
 
+import sys
 import time
 
 from archive_support import take_backup
 from bson import MinKey
 from deployment import Deployment
-from harness import IS_CONTROL, run_case, run_waybill
-from recovery_support import lose_majority
+from harness import IS_CONTROL, run_case
+from recovery_support import is_refused_as_lost, lose_majority, restore_shard
 
 
 def case():
@@ -40,13 +43,20 @@ def case():
         backup_directory = take_backup(deployment)
         move_range("shard0")
         lose_majority(deployment, survivor)
-        parcels.count_documents({})
+        if not is_refused_as_lost(parcels.find_one):
+            return f"the range is served with {list(parcels.find())}"
         is_logged = any(
-            "shard_ranges_lost" in node.read_log() for node in deployment.sets["config"]
+            "shard_ranges_lost" in node.read_log() for node in deployment.sets["shard0"]
         )
-        arguments = [*deployment.target_arguments, "--input", backup_directory, "--shard", "shard0"]
-        result = run_waybill("restore", *arguments, check=False)
-        print(f"exit status {result.returncode}: {result.stdout}{result.stderr}")
+        result = restore_shard(deployment, "shard0", backup_directory)
+        if not IS_CONTROL:
+            if result.returncode != 1 or "--replace-outdated" not in result.stdout:
+                return "the former copy was replaced without --replace-outdated"
+            if "--accept-loss" in sys.argv:
+                deployment.run("accept-loss", "shard0", "--yes")
+                found = list(parcels.find())
+                return found != [{"_id": "deleted"}] and f"the kept copy has {found}"
+            restore_shard(deployment, "shard0", backup_directory, "--replace-outdated")
         keys = {document["_id"] for document in parcels.find()}
         if is_logged and keys == set(range(100)):
             return None

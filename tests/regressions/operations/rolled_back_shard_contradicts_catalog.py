@@ -101,6 +101,10 @@ def case():
             check=False,
         )
         print(f"restore exits with {restore.returncode}: {restore.stdout} {restore.stderr}")
+        if not IS_CONTROL:
+            # No backup has this collection, whose creation the shard has lost.
+            assert "app.created is not restored" in restore.stdout
+            deployment.run("accept-loss", "shard0", "--yes")
         failures = []
         for name in (*NAMES, "archive", "created"):
             try:

@@ -1,7 +1,7 @@
 """V5, K3, K10: restore --shard with a later backup, after another one has been loaded,
 keeps the first backup's versions and deleted documents. It exits with 0, and prints that only the
 writes after the later backup are lost. --control omits the first restore. With --unfinished, a
-unique index makes the first restore fail.
+later unique index makes the first restore fail.
 """
 
 import os
@@ -16,13 +16,15 @@ from recovery_support import reboot_set, remove_data
 def check_second_restore():
     with Deployment(shard_count=1) as deployment, Archiver(deployment, BASE_PORT + 90) as archiver:
         shipments = deployment.connect().ravelo.shipments
-        shipments.create_index("label", unique=True, sparse=True)
-        shipments.insert_many({"_id": key, "label": key, "state": "created"} for key in range(100))
+        shipments.insert_many(
+            {"_id": key, "label": key % 90, "state": "created"} for key in range(100)
+        )
         archiver.wait_for_present()
         monday = take_backup(deployment, "monday")
         shipments.update_many({}, {"$set": {"state": "delivered"}})
         shipments.delete_many({"_id": {"$lt": 20}})
         shipments.insert_one({"_id": 100, "state": "delivered"})
+        shipments.create_index("label", unique="--unfinished" in sys.argv)
         expected = list(shipments.find())
         archiver.wait_for_present()
         reboot_set(deployment, "shard0", remove_data)
@@ -30,12 +32,10 @@ def check_second_restore():
         rolled = os.path.join(deployment.root, "rolled")
         assert roll_forward(monday, archiver.archive_directory, rolled).returncode == 0
         for backup in [rolled] if IS_CONTROL else [monday, rolled]:
-            shipments.delete_one({"_id": "conflict"})
-            if backup == monday and "--unfinished" in sys.argv:
-                shipments.insert_one({"_id": "conflict", "label": 50})
             arguments = [*deployment.target_arguments, "--input", backup, "--shard", "shard0"]
             result = run_waybill("restore", *arguments, check=False)
             print(os.path.basename(backup), "exit", result.returncode, result.stdout, result.stderr)
+        assert result.returncode == 0 or "--unfinished" not in sys.argv
         if result.returncode == 0 and list(shipments.find()) != expected:
             old_count = shipments.count_documents({"_id": {"$gte": 20}, "state": "created"})
             deleted_count = shipments.count_documents({"_id": {"$lt": 20}})

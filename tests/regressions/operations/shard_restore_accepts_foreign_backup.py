@@ -5,6 +5,7 @@ Expected, as CHANGELOG.md says: the command fails for another cluster's backup.
 --control creates both clusters with this release. --collection passes that option too.
 With --old-backup, b21c06d takes the backups, before the other cluster is created. With
 --late-backup too, it takes the other cluster's backup after both have created their collection.
+Those backups have no identifier, so both need --assume-same-cluster.
 """
 
 import os
@@ -46,6 +47,7 @@ def case():
             upgrade_and_back_up(staging, f"{root}/staging")
         with open_cluster("production", "production") as production:
             upgrade_and_back_up(production, f"{root}/production")
+            production.run("finalize-upgrade")
             reboot_set(production, "shard0", remove_data)
             production.run("reset-shard", "--yes", "shard0")
             exit_statuses = {}
@@ -56,6 +58,11 @@ def case():
                 result = run_waybill("restore", *arguments, "--shard", "shard0", check=False)
                 print(f"{origin}: {result.stdout}{result.stderr}")
                 exit_statuses[origin] = result.returncode
+            if "--old-backup" in sys.argv and not IS_CONTROL:
+                if exit_statuses != {"staging": 1, "production": 1}:
+                    return f"a backup without an identifier is accepted: {exit_statuses}"
+                assert "--assume-same-cluster" in result.stdout
+                run_waybill("restore", *arguments, "--shard", "shard0", "--assume-same-cluster")
             origins = production.connect().app.parcels.distinct("origin")
             if origins != ["production"]:
                 return f"production holds documents of {origins}; exit statuses: {exit_statuses}"

@@ -10,7 +10,7 @@ import time
 from archive_support import take_backup
 from deployment import Deployment
 from harness import IS_CONTROL, WAYBILL, run_case, wait_until
-from recovery_support import call_or_none, lose_majority, reboot_set, remove_data
+from recovery_support import is_refused_as_lost, lose_majority, reboot_set, remove_data
 
 
 def case():
@@ -32,7 +32,7 @@ def case():
         if IS_CONTROL:
             lose_majority(deployment, survivor)
             wait_until(
-                lambda: call_or_none("count", lambda: parcels.count_documents({})) == 0, "repair"
+                lambda: is_refused_as_lost(lambda: parcels.find_one({"hub": 70})), "the repair"
             )
         process = subprocess.Popen([WAYBILL, "restore", *arguments, "--shard", "shard0"])
         try:

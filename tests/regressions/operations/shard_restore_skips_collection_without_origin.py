@@ -2,7 +2,7 @@
 
 The collection is dropped and restored, and its shard is lost before the next backup. The catalog
 has no record of the backup that it came from, as after `recover-config`.
-Expected: that backup refills the collection, or the command fails.
+Expected: that backup refills the collection, or the command fails and names the options that do.
 --control restores the collection with this release.
 """
 
@@ -33,14 +33,17 @@ def case():
         assert parcels.count_documents({}) == DOCUMENT_COUNT
         directory = os.path.join(deployment.root, "backup")
         arguments = ["restore", *deployment.target_arguments, "--input", directory]
+        deployment.run("finalize-upgrade")
         reboot_set(deployment, "shard0", remove_data)
         deployment.run("reset-shard", "--yes", "shard0")
         result = run_waybill(*arguments, "--shard", "shard0", check=False)
         print(f"exit status {result.returncode}: {result.stdout}{result.stderr}")
+        if result.returncode != 0:
+            assert "--collection app.parcels --as app.parcels" in result.stdout
+            names = ["--collection", "app.parcels", "--as", "app.parcels"]
+            run_waybill(*arguments, "--shard", "shard0", *names)
         count = parcels.count_documents({})
-        if result.returncode == 0 and count != DOCUMENT_COUNT:
-            return f"exit status 0, with {count} of {DOCUMENT_COUNT} documents"
-        return None
+        return count != DOCUMENT_COUNT and f"exit status 0, with {count} documents"
 
 
 run_case(case)

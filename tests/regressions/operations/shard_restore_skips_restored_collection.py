@@ -2,7 +2,7 @@
 
 Expected: the backup from which the collection was restored refills it, also after a rename. Another
 backup of the dropped collection makes the command fail. A collection that clients have created
-under the name of a dropped one stays empty. --control drops no collection.
+under the name of a dropped one stays lost. --control drops no collection.
 """
 
 from archive_support import take_backup
@@ -41,11 +41,12 @@ def case():
         reboot_set(deployment, "shard0", remove_data)
         deployment.run("reset-shard", "shard0", "--yes")
 
-        exit_status = restore_backup(tuesday, "--shard", "shard0")
-        if exit_status != 0:
-            exit_status = restore_backup(monday, "--shard", "shard0")
-        if exit_status != 0 or count_documents() != [DOCUMENT_COUNT] * 2:
-            return f"exit status {exit_status}, with {count_documents()} documents"
+        for backup in (tuesday, monday):
+            if restore_backup(backup, "--shard", "shard0") != 1:
+                return "the command succeeds although app.scratch is lost"
+        if count_documents() != [DOCUMENT_COUNT] * 2:
+            return f"the collections have {count_documents()} documents"
+        deployment.run("accept-loss", "shard0", "--yes")
         count = client.app.scratch.count_documents({})
         return count > 0 and f"{count} documents of a dropped collection have returned"
 

@@ -58,6 +58,11 @@ def case():
             member.stop(signal.SIGTERM)
             member.start()
             deployment.wait_for_members("shard0")
+        if error := backup.exception():
+            # The repair has found that the shard lacks the recreated collection.
+            assert "shard0 has lost documents of app.dropped" in str(error), error
+            deployment.run("accept-loss", "shard0", "--yes")
+            backup = executor.submit(take_backup, deployment, "repaired")
         backup_count = len(read_backup_documents(backup.result()))
         if early_count or backup_count != 100:
             return f"collStats counts {early_count} of 0, and the backup has {backup_count} of 100"
