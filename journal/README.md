@@ -45,6 +45,8 @@ The files describe the code at the time of the decision. [bugs/](bugs) has one w
 - [One rule for a primary that makes no progress](progress_rule.md)
 - [Deciding whether a disk may vote](recovering_members.md)
 - [Telling an emptied replica set from the original](set_identity.md)
+- [The cluster's UUID and version](cluster_identity.md)
+- [No loss without consent](consent_to_loss.md)
 - [Rebuilding a follower while it pulls](rebuild.md)
 - [The backlog after a failover](failover_backlog.md)
 - [Spreading primaries over hosts](primary_placement.md)

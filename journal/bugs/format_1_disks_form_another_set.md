@@ -7,8 +7,11 @@ failed with code 262, as for a set that formed from empty disks. Nothing is answ
 
 **Cause:** A set of format 1 has no identifier, and draws a random one at its upgrade. The copies draw another.
 
-**Fix:** None; still open. Commit 69cc460 has already given the upgraded sets random identifiers, so deriving one from
-the data would not help them. Accepting any unclaimed set that has the shard's collections was rejected too: it could be
-another cluster's, and routers, backups and resume tokens are bound to the identifier. The upgrade steps ask for a new backup.
+**Fix:** Members whose log has no identifier ask the config service before they campaign. If it lists the same members with an
+identifier, their disks lack the entry that assigned it. They then wait for `accept-loss`, take that identifier, and are repaired like any
+set on old disks.
 
-**Tests:** `tests/regressions/upgrade/format_1_disks_form_another_set.py`, which is expected to fail.
+Deriving the identifier from the data would not help the sets to which commit 69cc460 has already given a random one. Taking the registered
+one without consent would silently give up every write since the upgrade.
+
+**Tests:** `tests/regressions/upgrade/format_1_disks_form_another_set.py`.

@@ -26,8 +26,18 @@ Duration Core::get_election_delay() const {
   return rank * (configuration_.election_timeout / 12) + election_jitter_;
 }
 
+// Release b21c06d gave a set no identifier. Every later one logs it in the first entry of a term.
+bool Core::predates_set_id() const { return members_.id() == 0 && local_.last_entry.index > 0; }
+
+bool Core::is_copy_of_registered_set() const {
+  constexpr auto get_name = &Member::name;
+  return predates_set_id() && learned_members_.id() != 0 &&
+         std::ranges::equal(members_.members(), learned_members_.members(), {}, get_name, get_name);
+}
+
 bool Core::can_campaign() const {
-  if (local_.awaits_registry && is_recovering() && local_.set_id != 0) return false;
+  if (local_.awaits_registry && is_recovering() && (local_.set_id != 0 || predates_set_id()))
+    return false;
   if (is_retired_ || local_.now < unreachable_until_) return false;
   // A halted member cannot serve, but it may have to pass its log to the others.
   return is_voter(members_, get_name()) && !local_.is_installing &&
@@ -215,6 +225,13 @@ Tally Core::count_votes(Votes votes) const {
   own_vote.set_is_granted(true);
   ReplicaSet members = members_;
   members.set_id(local_.set_id);
+  if (is_copy_of_registered_set()) {
+    // A quorum has acknowledged the entry with the identifier, as the lost markers would show.
+    for (auto& [name, vote] : votes) {
+      vote.mutable_marker()->set_entry_index(local_.last_entry.index + 1);
+      vote.mutable_marker()->set_entry_term(to_underlying(local_.last_entry.term));
+    }
+  }
   return replication::count_votes(members, get_name(), local_.last_entry, votes);
 }
 

@@ -172,6 +172,9 @@ class Core {
 
   void set_contact_deadline(MonotonicTime deadline);
   Duration get_election_delay() const;
+  bool predates_set_id() const;
+  // The disks are from before an upgrade in which these members got the registered identifier.
+  bool is_copy_of_registered_set() const;
   bool can_campaign() const;
   const ReplicaSet* find_newer_members(const VoteRequest& request) const;
   bool accepts_members(const VoteRequest& request) const;

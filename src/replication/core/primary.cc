@@ -105,6 +105,7 @@ void Core::become_primary(const Votes& unanimous_votes, bool is_recovery, const 
   if (Term{members.logged_closing_term()} != local_.last_entry.term)
     members.set_unlogged_closing_term(to_underlying(local_.last_entry.term));
   members.set_logged_closing_term(to_underlying(get_term()));
+  if (is_copy_of_registered_set()) members.set_id(learned_members_.id());
   if (is_recovery) add_recovery(members, get_term(), local_.last_entry);
   // A lost history may have assigned epochs that no voter knows.
   const auto get_next_epoch = [&](std::uint64_t epoch) {
