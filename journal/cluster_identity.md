@@ -28,7 +28,7 @@ that connection after a second `init`.
 
 This deleted the first `addShard`'s wait of 2 s, its exemption for `cluster start`, and the verifier's judgement of the shards' reports. We had
 planned to delete the reports too, but they have one use that the UUID does not cover. If a second shard is added while the first is down,
-and the config service is then lost, only the second shard's report tells `recover-config` that the operator has omitted it.
+and the config service is then lost, only the second shard's report tells `recover-config` that the operator has omitted it. `init` also refuses while such a report arrives, which helps an upgraded cluster without the setting.
 
 ## Where the version is logged
 

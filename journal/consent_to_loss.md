@@ -18,7 +18,11 @@ The first version of this rule failed its own simulated test. The third member w
 its lost quorum, it sent them its log, so they were no longer empty at the election. That primary could have been deposed long before. An empty member now pulls
 nothing until it has its admission, which needs a quorum.
 
-Two *old* disks without markers still look like a power cut. No rule can tell them apart, so their current disks are protected only by the next section.
+A tester (a model) then hid a lost disk in two more ways: the second disk was lost while the first member was still catching up, which lost 514 of 600 inserts, and a corrupt
+byte cut a log short, which lost 200 of 200. In both, the member had known of its loss and forgotten it. It now stores a bound: its admission entry, or the last entry beyond the
+damage. A flag would have had to be cleared durably before the recovery ended. A bound needs no clearing, and also shows when the winner has everything.
+
+Damage within a log's last segment still looks like a torn write, and two *old* disks without markers look like a power cut. The current disks are then protected only by the next section.
 
 `accept-loss` has no protocol of its own. It describes the loss, asks, checks that the description still holds, and calls `trust-disk` on the winner.
 

@@ -201,7 +201,9 @@ Result<messages::ClusterDescription> Administrator::call_lifecycle_method(
       return make_error(ErrorCode::illegal_operation,
                         "the config primary runs an earlier release; upgrade every node first");
     }
-    if (reply.error().code != ErrorCode::timeout) return reply;
+    // Members that have just been started may not listen yet.
+    if (reply.error().code != ErrorCode::timeout && reply.error().code != ErrorCode::unavailable)
+      return reply;
     if (runtime_.get_monotonic_time() >= deadline) {
       std::vector<std::string> causes = list_problems(query_members({config.get_replica_set()}));
       causes.insert(causes.begin(), reply.error().message);

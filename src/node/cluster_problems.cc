@@ -96,6 +96,17 @@ void check_failure_domains(Reports reports, std::vector<Problem>& problems) {
   }
 }
 
+void check_releases(Reports reports, const messages::ListShardsReply& catalog,
+                    std::vector<Problem>& problems) {
+  for (const MemberReport& report : reports) {
+    if (report.release.empty() || report.node.newest_cluster_version() >= catalog.cluster_version())
+      continue;
+    problems.push_back(
+        {true, fmt::format("{} runs release {}, which the cluster refuses; upgrade it",
+                           report.peer.name, report.release)});
+  }
+}
+
 // The nodes share their certificates, so only the first to expire is reported.
 void check_certificates(Reports reports, std::vector<Problem>& problems) {
   const auto get_remaining = [](const MemberReport& report) {
@@ -136,6 +147,7 @@ std::vector<Problem> find_problems(Reports reports, const messages::ListShardsRe
     }
     rest = rest.subspan(count);
   }
+  if (catalog != nullptr) check_releases(reports, *catalog, problems);
   check_certificates(reports, problems);
   check_failure_domains(reports, problems);
   std::ranges::stable_partition(problems, &Problem::is_critical);

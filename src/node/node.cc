@@ -142,6 +142,7 @@ Task<Result<messages::NodeStatus>> Node::describe_node() {
   status.set_release(std::string(get_product_version()));
   status.set_newest_cluster_version(to_underlying(newest_cluster_version));
   status.set_directory_cluster_version(to_underlying(directory_cluster_.version));
+  status.set_cluster_uuid(identity_.cluster->uuid);
   status.set_failure_domain(settings_.failure_domain);
   status.set_clock_error_seconds(measure_clock_error(runtime_) / 1s);
   if (settings_.certificate_expiry) {

@@ -1,9 +1,14 @@
 #include "simulation/damage_budget.h"
 
+#include <algorithm>
+#include <ranges>
+
+#include "replication/membership.h"
+
 namespace waybill::simulation {
 
 bool DamageBudget::reserve_member(Process& process) {
-  if (process.get_set_name().empty()) return false;
+  if (process.get_set_name().empty() || has_unfilled_peer(process)) return false;
   return damaged_member_by_set_.try_emplace(process.get_set_name(), &process).first->second ==
          &process;
 }
@@ -12,7 +17,23 @@ bool DamageBudget::reserve_set(const std::string& set_name) {
   return damaged_member_by_set_.try_emplace(set_name, nullptr).second;
 }
 
+// A founding member's disk is empty until that member first recovers.
+bool DamageBudget::has_unfilled_peer(const Process& process) {
+  const std::vector<Process*> members = cluster_.get_members(process.get_set_name());
+  const auto has_served = [this](Process* member) {
+    return served_members_.contains(member) || member->is_serving();
+  };
+  const auto is_unfilled = [&](Process* member) {
+    return member != &process && !member->is_retired() && !has_served(member);
+  };
+  return std::ranges::any_of(members | std::views::take(replication::expected_voter_count),
+                             is_unfilled);
+}
+
 void DamageBudget::release_repaired_members() {
+  for (const Process& process : cluster_.get_processes()) {
+    if (process.is_serving()) served_members_.insert(&process);
+  }
   std::erase_if(damaged_member_by_set_,
                 [this](const auto& entry) { return entry.second && is_repaired(*entry.second); });
 }

@@ -23,9 +23,11 @@ class DamageBudget {
   void release_repaired_members();
 
  private:
+  bool has_unfilled_peer(const Process& process);
   bool is_repaired(Process& member);
 
   Cluster& cluster_;
+  std::set<const Process*> served_members_;
   // Null stands for every member.
   std::map<std::string, Process*> damaged_member_by_set_;
 };

@@ -126,9 +126,8 @@ Task<Status> check_other_shards(const Context& context, std::span<const ShardCat
           member.name());
     }
   }
-  const std::vector<messages::ReportClaimRequest> claims =
-      co_await context.claim_reports.list_foreign_claims();
-  for (const messages::ReportClaimRequest& claim : claims) {
+  co_await context.claim_reports.wait_for_reports();
+  for (const messages::ReportClaimRequest& claim : context.claim_reports.list_foreign_claims()) {
     const auto has_name = [&](const messages::ShardRecord& shard) {
       return shard.name() == claim.shard_name();
     };

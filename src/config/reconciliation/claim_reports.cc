@@ -17,14 +17,17 @@ ClaimReports::ClaimReports(const Context& context, rpc::Server& server)
                           [this](auto&& request) { return record_claim(request); });
 }
 
-Task<std::vector<messages::ReportClaimRequest>> ClaimReports::list_foreign_claims() const {
+Task<> ClaimReports::wait_for_reports() const {
   co_await sleep_until(context_.runtime, start_time_ + first_report_timeout);
+}
+
+std::vector<messages::ReportClaimRequest> ClaimReports::list_foreign_claims() const {
   std::vector<messages::ReportClaimRequest> claims;
   for (const auto& [name, report] : reports_) {
     if (is_foreign(report.request) && context_.runtime.get_monotonic_time() < report.expiry_time)
       claims.push_back(report.request);
   }
-  co_return claims;
+  return claims;
 }
 
 Task<Result<messages::ConfigAcknowledgement>> ClaimReports::record_claim(

@@ -9,14 +9,15 @@
 
 namespace waybill::config {
 
-// Collects each messages.ReportClaimRequest that names another config service, for recover-config.
+// Collects each messages.ReportClaimRequest that names another config service.
 class ClaimReports {
  public:
   ClaimReports(const Context& context, rpc::Server& server);
 
-  // Returns the running shard members that own ranges of another config service, once they have had
-  // time to report to this process.
-  Task<std::vector<messages::ReportClaimRequest>> list_foreign_claims() const;
+  // Suspends until the running shards have had time to report to this process.
+  Task<> wait_for_reports() const;
+  // Returns the running shard members that own ranges of another config service.
+  std::vector<messages::ReportClaimRequest> list_foreign_claims() const;
 
  private:
   struct Report {

@@ -4,6 +4,7 @@
 
 #include "base/cluster_uuid.h"
 #include "config/reconciliation/catalog_verifier.h"
+#include "config/reconciliation/claim_reports.h"
 #include "config/topology/shard_registration.h"
 #include "messages/cluster_methods.h"
 #include "messages/shard_methods.h"
@@ -43,7 +44,14 @@ Status check_initialization(const Context& context, const rpc::Identity& identit
     return make_error(ErrorCode::illegal_operation,
                       "recover-config has begun on this config service; repeat it");
   }
-  if (!logged_uuid.empty() || identity.cluster->uuid.empty()) return {};
+  if (!logged_uuid.empty()) return {};
+  if (const auto claims = context.claim_reports.list_foreign_claims(); !claims.empty()) {
+    return make_error(ErrorCode::illegal_operation,
+                      "{} owns ranges of a former config service; see 'A lost config service' in "
+                      "operations.md, or stop the former shards to form a new cluster",
+                      claims.front().member_name());
+  }
+  if (identity.cluster->uuid.empty()) return {};
   return make_error(ErrorCode::illegal_operation,
                     "{} has cluster_uuid={}, but holds no cluster, so it has lost its data; see 'A "
                     "lost config service' in operations.md",
@@ -105,6 +113,27 @@ Task<std::vector<MemberRelease>> query_releases(const Context& context,
   co_return co_await when_all(context.runtime, std::move(queries));
 }
 
+std::string choose_final_uuid(const Context& context) {
+  const replication::ReplicaSet& config_set = context.log.get_replica().get_replica_set();
+  return config_set.cluster_uuid().empty() ? derive_cluster_uuid(config_set.id())
+                                           : config_set.cluster_uuid();
+}
+
+// A member would stop when it applied a UUID that contradicts its settings.
+Status check_member_uuids(const Context& context, const std::vector<MemberRelease>& members) {
+  const std::string uuid = choose_final_uuid(context);
+  for (const MemberRelease& member : members) {
+    if (!member.status.ok() || member.status->cluster_uuid().empty() ||
+        member.status->cluster_uuid() == uuid)
+      continue;
+    return make_error(ErrorCode::illegal_operation,
+                      "{} has cluster_uuid={}, but this cluster's will be {}; remove the setting "
+                      "and restart every node that has it",
+                      member.name, member.status->cluster_uuid(), uuid);
+  }
+  return {};
+}
+
 Task<Status> check_releases(const Context& context, const rpc::Server& server,
                             const FinalizeUpgradeRequest& request) {
   const std::vector<MemberRelease> members = co_await query_releases(context, request);
@@ -120,7 +149,7 @@ Task<Status> check_releases(const Context& context, const rpc::Server& server,
   }
   for (const std::string& name : outdated_names)
     causes.push_back(name + " runs an earlier release");
-  if (causes.empty()) co_return Status();
+  if (causes.empty()) co_return check_member_uuids(context, members);
   co_return make_error(ErrorCode::illegal_operation, "every node must run release {}, but {}",
                        get_cluster_version_name(newest_cluster_version), fmt::join(causes, ", "));
 }
@@ -141,8 +170,7 @@ Task<Status> raise_shard_version(const Context& context, messages::ShardRecord s
 Task<Status> raise_versions(const Context& context, const FinalizeUpgradeRequest& request) {
   messages::ClaimShardRequest claim = make_claim_request(context);
   claim.set_cluster_version(to_underlying(newest_cluster_version));
-  if (claim.cluster_uuid().empty())
-    claim.set_cluster_uuid(derive_cluster_uuid(claim.config_set_id()));
+  claim.set_cluster_uuid(choose_final_uuid(context));
   const std::uint32_t last_shard_id = context.catalog.cluster.last_shard_id();
   std::vector<Task<Status>> calls;
   for (const auto& [id, shard] : context.catalog.shards) {

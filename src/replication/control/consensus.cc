@@ -54,6 +54,8 @@ Task<Status> Consensus::start() {
     CO_ASSIGN_OR_RETURN(const ReplicaSet established, parse_members(entry->payload));
     logged_set_id_ = established.id();
   }
+  co_await loss_bound_.load();
+  co_await loss_bound_.raise(logs_.get_active_log()->get_last_discarded_entry());
   CO_RETURN_IF_ERROR(co_await hard_state_file_.open());
   const std::optional<ReplicaSet> removal = co_await read_removal(context_);
   CO_ASSIGN_OR_RETURN(const bool has_retired, co_await has_retirement_file(context_));
@@ -79,6 +81,7 @@ LocalState Consensus::observe_local_state() const {
                    .set_id = get_set_id(),
                    .last_entry = to_entry_id(log.get_last_position()),
                    .last_entry_time = log.get_last_position().time,
+                   .loss_bound = loss_bound_.get_entry(),
                    .durable_index = log.get_durable_index(),
                    .applied_index = context_.applied_position.index,
                    .log_generation = logs_.get_generation(),

@@ -5,6 +5,7 @@
 #include <type_traits>
 
 #include "replication/control/hard_state_file.h"
+#include "replication/control/loss_bound.h"
 #include "replication/control/restart_marker.h"
 #include "replication/core/core.h"
 #include "replication/log/log_set.h"
@@ -93,6 +94,7 @@ class Consensus {
   // Fails with `recovering` while the applied state must not be served.
   Status check_serving() const;
 
+  LossBound& get_loss_bound() { return loss_bound_; }
   rpc::Client& get_control_client() { return client_; }
   // Makes `client` refuse the members of a set with another identifier, and use reverse streams.
   void bind_client(rpc::Client& client) const;
@@ -137,6 +139,7 @@ class Consensus {
   Core core_;
   HardStateFile hard_state_file_;
   RestartMarker marker_;
+  LossBound loss_bound_{context_};
   rpc::Client client_;
   Published published_;
   bool is_serving_primary_ = false;

@@ -57,6 +57,8 @@ VoteReply Core::make_vote_reply(Term term, const std::string& candidate_name) co
   reply.set_disk_epoch(disk_.epoch);
   reply.set_candidate_disk_epoch(get_known_epoch(candidate_name));
   *reply.mutable_marker() = disk_.marker;
+  reply.mutable_loss_bound()->set_index(local_.loss_bound.index);
+  reply.mutable_loss_bound()->set_term(to_underlying(local_.loss_bound.term));
   reply.set_is_trusted_by_operator(disk_.is_trusted_by_operator);
   return reply;
 }

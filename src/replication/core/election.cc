@@ -29,12 +29,14 @@ LogIndex find_lost_index(EntryId last_entry, const Votes& votes) {
   return 0;
 }
 
-// A marker names the last entry that its member acknowledged. Without one, only an empty disk is
-// known to be lost: an old one looks like that of a member that was behind.
+// A marker names the last entry that its member acknowledged. Without one, a loss is known only
+// from an empty log or a LossBound: an old disk looks like that of a member that was behind.
 bool may_have_lost_entries(const VoteReply& vote, EntryId last_entry) {
   const MarkerEvidence& marker = vote.marker();
-  if (marker.entry_index() == 0) return vote.last_index() == 0;
-  return !is_log_current(last_entry, {marker.entry_index(), Term{marker.entry_term()}});
+  if (marker.entry_index() > 0)
+    return !is_log_current(last_entry, {marker.entry_index(), Term{marker.entry_term()}});
+  const EntryId bound{vote.loss_bound().index(), Term{vote.loss_bound().term()}};
+  return vote.is_recovering() && (vote.last_index() == 0 || !is_log_current(last_entry, bound));
 }
 
 std::vector<std::string> find_lost_quorum(const ReplicaSet& members, EntryId last_entry,

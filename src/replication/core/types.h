@@ -58,6 +58,8 @@ struct LocalState {
   std::uint64_t set_id = 0;
   EntryId last_entry;
   HybridTime last_entry_time{};
+  // See LossBound.
+  EntryId loss_bound;
   LogIndex durable_index = 0;
   LogIndex applied_index = 0;
   // Changes whenever pulled entries start to go to another log.

@@ -71,6 +71,7 @@ Log::Log(Runtime& runtime, const Options& options, std::shared_ptr<storage::Ball
       handle_sync_(std::move(handle_sync)),
       term_index_(std::move(recovered.term_index)),
       last_position_(recovered.last_position),
+      last_discarded_entry_(recovered.last_discarded_entry),
       cache_(last_position_.index + 1),
       durable_index_(last_position_.index),
       sync_target_index_(durable_index_),

@@ -42,6 +42,8 @@ class Log {
   EntryId get_durable_id() const {
     return {durable_index_, *term_index_.find_term(durable_index_)};
   }
+  // The last intact entry that damage had cut off when the log was opened. Zero if none.
+  EntryId get_last_discarded_entry() const { return last_discarded_entry_; }
   const EntryCache& get_cache() const { return cache_; }
   // How long ago the entry after `index` was appended, or a lower bound if it is no longer cached.
   // Zero if there is none.
@@ -126,6 +128,7 @@ class Log {
   SyncHandler handle_sync_;
   TermIndex term_index_;
   LogPosition last_position_;
+  EntryId last_discarded_entry_;
   EntryCache cache_;
   LogIndex durable_index_;
   LogIndex sync_target_index_;

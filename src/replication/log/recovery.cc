@@ -87,15 +87,18 @@ std::deque<Segment> select_history(std::deque<Segment> segments, const Recovered
 RecoveredLog select_run(std::vector<RecoveredLog> runs, const LogPosition& anchor) {
   RecoveredLog selected{TermIndex(to_entry_id(anchor)), {}, anchor};
   std::uint64_t discarded_entry_count = 0;
+  EntryId last_discarded_entry;
   for (RecoveredLog& run : runs) {
     if (run.segments.empty()) continue;
     if (run.term_index.contains(to_entry_id(anchor))) {
       selected = std::move(run);
     } else if (run.term_index.get_base_index() > anchor.index) {
       discarded_entry_count += run.last_position.index - run.term_index.get_base_index();
+      last_discarded_entry = run.term_index.get_last_id();
     }
   }
   selected.discarded_entry_count = discarded_entry_count;
+  selected.last_discarded_entry = last_discarded_entry;
   return selected;
 }
 

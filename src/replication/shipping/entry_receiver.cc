@@ -38,12 +38,16 @@ void EntryReceiver::handle_heartbeat(const Heartbeat& heartbeat) {
   }
 }
 
-// An empty log is the evidence of a lost disk. A primary that no quorum supports may have been
-// deposed, and must not fill it with a stale log.
-bool EntryReceiver::awaits_admission() const {
+// An empty log is the evidence of a lost disk, so a LossBound replaces it before the first pull.
+// Only an admission gives that bound: a primary that no quorum supports may have been deposed.
+Task<> EntryReceiver::record_empty_log() {
   const Core& core = consensus_.get_core();
-  return core.is_recovering() && logs_.get_active_log()->get_last_index() == 0 &&
-         core.find_follower_role()->admission.index() == 0;
+  while (core.is_recovering() && logs_.get_active_log()->get_last_index() == 0) {
+    const LogIndex admission_index = core.find_follower_role()->admission.index();
+    if (admission_index > 0)
+      co_return co_await consensus_.get_loss_bound().raise({admission_index, term_});
+    co_await heartbeat_arrived_.wait();
+  }
 }
 
 Task<Status> EntryReceiver::preserve_given_up_entries() {
@@ -79,7 +83,7 @@ Task<Status> EntryReceiver::preserve_given_up_entries() {
 
 Task<> EntryReceiver::run_sessions() {
   Runtime& runtime = context_.runtime;
-  while (awaits_admission()) co_await heartbeat_arrived_.wait();
+  co_await record_empty_log();
   while (true) {
     const Status preserved = co_await preserve_given_up_entries();
     if (preserved.ok()) break;

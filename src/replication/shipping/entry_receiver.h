@@ -31,7 +31,7 @@ class EntryReceiver {
   };
 
   Task<> run_sessions();
-  bool awaits_admission() const;
+  Task<> record_empty_log();
   // Must succeed before the first pull, which may truncate the log or start a rebuild.
   Task<Status> preserve_given_up_entries();
   Task<> run_pulls(TaskGroup& session_tasks, bool is_first);

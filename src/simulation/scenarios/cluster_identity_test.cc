@@ -80,6 +80,12 @@ TEST_F(IdentityScenario, EmptiedConfigServiceFormsNoClusterForTheFormerNodes) {
   wait_for_primary(addition.name());
   EXPECT_THAT(run_task(run_catalog_command(config_methods::add_shard, addition)).error().message,
               HasSubstr("holds no cluster"));
+  world_.run_for(2s);
+  EXPECT_THAT(initialize_cluster().error().message, HasSubstr("owns ranges of a former"));
+  std::vector<Process*> former_members = cluster_.get_members("shard0");
+  std::ranges::copy(cluster_.get_members("shard1"), std::back_inserter(former_members));
+  for (Process* member : former_members) member->kill();
+  empty_config_service();
   EXPECT_THAT(initialize_cluster().error().message, HasSubstr("has lost its data"));
 
   for (Process* member : cluster_.get_members("config")) member->set_cluster_uuid("");
@@ -90,6 +96,7 @@ TEST_F(IdentityScenario, EmptiedConfigServiceFormsNoClusterForTheFormerNodes) {
   EXPECT_THAT(run_task(run_catalog_command(config_methods::add_shard, addition)).error().message,
               HasSubstr("has cluster_uuid=" + uuid));
 
+  for (Process* member : former_members) member->start();
   recover_config_service();
   ASSERT_TRUE(run_task(cluster_.register_shard(addition.name(), no_deadline)).ok());
   expect_cluster(newest_cluster_version, uuid);
@@ -137,6 +144,16 @@ TEST_F(UpgradeScenario, AddedShardAndRecoveredConfigServiceKeepTheVersion) {
 TEST_F(UpgradeScenario, MemberThatIsDownPreventsFinalization) {
   get_followers("shard1").front()->kill();
   EXPECT_THAT(finalize_upgrade().error().message, HasSubstr("does not answer"));
+  expect_cluster(ClusterVersion::release_0_2, "");
+}
+
+TEST_F(UpgradeScenario, SettingOfAnotherClusterPreventsFinalization) {
+  Process& member = *get_followers("shard1").front();
+  member.set_cluster_uuid(derive_cluster_uuid(1));
+  member.kill();
+  member.start();
+  wait_for_convergence();
+  EXPECT_THAT(finalize_upgrade().error().message, HasSubstr("remove the setting"));
   expect_cluster(ClusterVersion::release_0_2, "");
 }
 

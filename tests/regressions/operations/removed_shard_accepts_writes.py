@@ -19,7 +19,7 @@ import time
 
 from deployment import Deployment
 from harness import IS_CONTROL, run_case, wait_until
-from recovery_support import call_or_none, format_shard, restart_router
+from recovery_support import accept_survivor, call_or_none, format_shard, restart_router
 
 DELAY_S = float(os.environ.get("DELAY_S", "3"))
 
@@ -50,6 +50,8 @@ def case():
                 member.remove_data()
         for member in [survivor, *lost_members]:
             member.start()
+        if not IS_CONTROL:
+            accept_survivor(deployment, survivor)
         time.sleep(DELAY_S)
         if "added-again" in sys.argv:
             call_or_none("addShard", lambda: client.admin.command("addShard", address)["ok"])

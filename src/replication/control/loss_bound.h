@@ -1,0 +1,27 @@
+#pragma once
+
+#include "replication/log/format.h"
+#include "replication/member_context.h"
+
+namespace waybill::replication {
+
+// For a member that knows that its disk has lost entries: an entry up to which it may have
+// acknowledged them. Unlike the restart marker, it survives a reboot. It is never deleted, because
+// it has no effect on a log that holds or outranks that entry.
+class LossBound {
+ public:
+  explicit LossBound(const MemberContext& context) : context_(context) {}
+
+  // Zero if the member knows of no loss.
+  EntryId get_entry() const { return entry_; }
+  // A file that cannot be read counts as missing.
+  Task<> load();
+  // No effect unless `entry` outranks the bound. Logs a failure to store it.
+  Task<> raise(EntryId entry);
+
+ private:
+  const MemberContext& context_;
+  EntryId entry_;
+};
+
+}  // namespace waybill::replication
