@@ -112,6 +112,19 @@ TEST_F(LostQuorumTest, ReturningDiskSavesTheEntriesThatWereGivenUp) {
   EXPECT_THAT(get_status(holder_).discarded_entry_paths(), IsEmpty());
 }
 
+TEST_F(LostQuorumTest, ReturningDiskSavesTheEntriesAlsoAfterManyPowerCuts) {
+  const TestSet::HostImage host = start_with_empty_quorum();
+  accept_loss();
+  for (int count = 0; count < 6; ++count) {
+    for (const char* name : {"a", "b", "c"}) set_.cut_power(name);
+    for (const char* name : {"a", "b", "c"}) set_.start_member(name);
+    set_.wait_until_converged();
+  }
+  restart_on_host(holder_, host);
+  set_.wait_until_converged();
+  EXPECT_EQ(get_status(holder_).discarded_entry_paths_size(), 1);
+}
+
 class LostQuorumRebuildTest : public LostQuorumTest {
  protected:
   LostQuorumRebuildTest() : LostQuorumTest(make_small_log_options()) {}

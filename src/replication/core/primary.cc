@@ -69,7 +69,11 @@ Admission make_admission(std::uint64_t process_id, std::uint64_t disk_epoch, Log
 
 void add_recovery(ReplicaSet& members, Term term, EntryId last_entry) {
   auto& recoveries = *members.mutable_recoveries();
-  if (recoveries.size() >= max_recovery_count) recoveries.erase(recoveries.begin());
+  if (recoveries.size() >= max_recovery_count) {
+    // Power cuts must not displace the last accepted loss.
+    const bool is_first_lossy = recoveries[0].term() == members.lossy_term();
+    recoveries.erase(recoveries.begin() + (is_first_lossy ? 1 : 0));
+  }
   Recovery& recovery = *recoveries.Add();
   recovery.set_term(to_underlying(term));
   recovery.set_last_index(last_entry.index);
