@@ -135,12 +135,14 @@ TEST_F(StatisticsTest, RenameKeepsTheCountWithoutAScan) {
 }
 
 TEST_F(StatisticsTest, CountWaitsForTheMeasurementOfAMovedRange) {
+  insert_documents(800);
+  move_range(0, {.min = make_id_key(100)});
+  // A paced measurement would outlast the request.
   options_.scan_batch_bytes = 4 * document_bytes_;
   store_options_.maintenance_bytes_per_second = 8 * kibibyte;
   restart_shard(1);
-  insert_documents(800);
-  move_range(0, {.min = make_id_key(100)});
   EXPECT_EQ(get_size(1).document_count(), 700);
+  EXPECT_GE(get_scanned_bytes(1), 700 * document_bytes_);
   EXPECT_EQ(get_size(0).document_count(), 100);
 }
 
