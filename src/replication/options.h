@@ -85,8 +85,8 @@ struct Options {
 };
 
 struct ClientOptions {
-  // When a member has answered neither a call nor an earlier one for this long, the client asks the
-  // members who is primary.
+  // A member that has answered no late call for half of this time is checked. Unless it passes
+  // within the other half, the client asks all members who is primary. A slow member gets longer.
   Duration discovery_delay = 100ms;
   // A member that does not answer that question within this time counts as unreachable.
   Duration probe_timeout = 500ms;

@@ -13,6 +13,8 @@ constexpr int avoidance_factor = 2;
 // A busy client contacts one follower per this many attempts, which keeps a connection to each
 // open. Otherwise a successor would perform a TLS handshake with every router during its election.
 constexpr std::size_t attempts_per_connect = 512;
+// Bounds the time by which a slow member's failure is noticed later than a fast one's.
+constexpr Duration max_response_delay = 200ms;
 // The values of localThresholdMS and heartbeatFrequencyMS in MongoDB's server selection.
 constexpr Duration latency_window = 15ms;
 constexpr Duration round_trip_lifetime = 10s;
@@ -76,7 +78,7 @@ bool ReplicaSetClient::is_failing_over() const {
 
 Task<Status> ReplicaSetClient::dispatch_call(Call& call, MonotonicTime deadline, Policy policy) {
   if (policy == Policy::follower || policy == Policy::any_member || policy == Policy::nearest) {
-    return call_each_member(call, deadline, policy);
+    return call_each_member(call, policy);
   }
   return call_until_answered(call, deadline, policy == Policy::primary_idempotent);
 }
@@ -93,7 +95,7 @@ Task<Status> ReplicaSetClient::call_until_answered(Call& call, MonotonicTime dea
     if (!call.attempt) start_attempt(call, primary_);
     const MemberPointer member = call.attempt->member;
     const Term term = call.attempt->term;
-    Status status = co_await finish_attempt(*call.attempt, deadline, true);
+    Status status = co_await finish_attempt(*call.attempt, true);
     call.attempt.reset();
     if (status.ok()) co_return status;
 
@@ -122,7 +124,7 @@ Task<Status> ReplicaSetClient::call_until_answered(Call& call, MonotonicTime dea
   }
 }
 
-Task<Status> ReplicaSetClient::call_each_member(Call& call, MonotonicTime deadline, Policy policy) {
+Task<Status> ReplicaSetClient::call_each_member(Call& call, Policy policy) {
   const bool includes_primary = policy != Policy::follower;
   const auto is_known_primary = [this](const MemberPointer& member) {
     return member == primary_ && primary_term_ != Term{};
@@ -149,7 +151,7 @@ Task<Status> ReplicaSetClient::call_each_member(Call& call, MonotonicTime deadli
     std::erase(untried, member);
 
     start_attempt(call, member);
-    Status status = co_await finish_attempt(*call.attempt, deadline, false);
+    Status status = co_await finish_attempt(*call.attempt, false);
     call.attempt.reset();
     if (status.ok()) co_return status;
     if (is_role_refusal(status.error().code)) {
@@ -174,9 +176,7 @@ std::size_t ReplicaSetClient::partition_nearest(std::vector<MemberPointer>& memb
   const MonotonicTime now = runtime_.get_monotonic_time();
   std::optional<Duration> shortest;
   for (const MemberPointer& member : members) {
-    if (now >= member->round_trip_expiry && !std::exchange(member->is_connecting, true)) {
-      probes_.spawn(connect_member(member));
-    }
+    if (now >= member->round_trip_expiry) start_check(member);
     if (member->avoid_until > now || !member->round_trip) continue;
     shortest = std::min(shortest.value_or(Duration::max()), *member->round_trip);
   }
@@ -207,66 +207,125 @@ void ReplicaSetClient::connect_next_follower() {
   attempts_until_connect_ = attempts_per_connect;
   for (std::size_t count = 0; count < members_.size(); ++count) {
     const MemberPointer& member = members_[next_connect_index_++ % members_.size()];
-    if (member == primary_ || std::exchange(member->is_connecting, true)) continue;
-    probes_.spawn(connect_member(member));
-    return;
+    if (member != primary_ && !member->is_checking) return start_check(member);
   }
 }
 
-Task<> ReplicaSetClient::connect_member(MemberPointer member) {
+void ReplicaSetClient::start_check(const MemberPointer& member) {
+  if (std::exchange(member->is_checking, true)) return;
+  member->check_start_time = runtime_.get_monotonic_time();
+  probes_.spawn(check_member(member));
+}
+
+Task<> ReplicaSetClient::check_member(MemberPointer member) {
   const FindPrimaryRequest request;
   const MonotonicTime start_time = runtime_.get_monotonic_time();
   const Result<FindPrimaryReply> reply = co_await client_.call(
       find_primary_method, member->peer, request, start_time + options_.probe_timeout);
   const MonotonicTime now = runtime_.get_monotonic_time();
-  member->is_connecting = false;
+  member->is_checking = false;
   // The first exchange includes the handshake, so a second follows at once.
   if (member->round_trip) member->round_trip_expiry = now + round_trip_lifetime;
   member->round_trip = reply.ok() ? now - start_time : options_.probe_timeout;
-  if (reply.ok()) observe_reply(*member, *reply);
+  if (!reply.ok()) co_return;
+  member->response_delay = std::min(now - start_time, max_response_delay);
+  observe_reply(*member, *reply);
+  observe_health(member, *reply);
 }
 
-// Waits for the answer, and gives up when discovery shows that none can be expected.
-Task<Status> ReplicaSetClient::finish_attempt(Attempt& attempt, MonotonicTime deadline,
-                                              bool requires_primary) {
+void ReplicaSetClient::observe_health(const MemberPointer& member, const FindPrimaryReply& reply) {
+  if (member == primary_ && !reply.is_healthy_primary()) return;
+  member->confirmation_time = runtime_.get_monotonic_time();
+  // Its calls stop watching, which ends the probes.
+  if (!member->attempts.empty()) notify_watchers();
+}
+
+MonotonicTime ReplicaSetClient::get_check_time(const Attempt& attempt,
+                                               bool requires_primary) const {
+  const MemberState& member = *attempt.member;
+  const Duration delay = std::max(options_.discovery_delay / 2, 2 * member.response_delay);
+  const MonotonicTime time = std::max(attempt.start_time, member.late_answer_time) + delay;
+  if (requires_primary && attempt.member != primary_) return time;
+  return std::max(time, member.confirmation_time + std::max(delay, options_.discovery_delay));
+}
+
+void ReplicaSetClient::record_answer(const Attempt& attempt) const {
+  MemberState& member = *attempt.member;
+  const MonotonicTime now = runtime_.get_scheduler().get_recent_time();
+  const Duration latency = now - attempt.start_time;
+  if (latency >= options_.discovery_delay / 2) member.late_answer_time = now;
+  if (latency < member.response_delay) {
+    member.response_delay -= (member.response_delay - latency) / 4;
+  }
+}
+
+// Waits for the answer. While the member is quiet it is checked, and only while it fails that check
+// are all members probed.
+Task<Status> ReplicaSetClient::finish_attempt(Attempt& attempt, bool requires_primary) {
   const MemberPointer& member = attempt.member;
-  const MonotonicTime start_time = attempt.start_time;
   rpc::Client::PendingCall& pending = attempt.pending;
-  while (!pending.is_finished &&
-         runtime_.get_monotonic_time() < std::min(deadline, get_discovery_time(attempt))) {
-    co_await wait_for_prompt_answer(attempt, deadline);
-  }
+  const Duration min_check_duration = options_.discovery_delay / 2;
   Watcher watcher(pending.finished);
-  MonotonicTime verification_time = runtime_.get_deadline_after(options_.probe_timeout);
-  while (!pending.is_finished && runtime_.get_monotonic_time() < pending.get_deadline()) {
-    if (!watcher.is_linked()) start_watching(watcher);
-    if (requires_primary && primary_ && primary_ != member) {
-      WAYBILL_PROBE(runtime_, "client_abandoned_former_primary");
-      // The later calls to it would each wait out their own discovery_delay.
-      member->attempts.clear_and_dispose(
-          [](Attempt* other) { other->pending.finished.notify_all(); });
-      co_return merge_outcome(make_error(ErrorCode::not_primary, "{} replaced {} as primary",
-                                         primary_->peer.name, member->peer.name),
-                              true);
+  MonotonicTime now = runtime_.get_monotonic_time();
+  MonotonicTime verification_time =
+      attempt.start_time + options_.discovery_delay + options_.probe_timeout;
+  // When the member will have failed the check that was due at last_check_time.
+  MonotonicTime last_check_time = MonotonicTime::min();
+  MonotonicTime discovery_time = no_deadline;
+  for (; !pending.is_finished && now < pending.get_deadline();
+       now = runtime_.get_monotonic_time()) {
+    const MonotonicTime check_time = get_check_time(attempt, requires_primary);
+    if (now >= check_time && check_time > last_check_time) {
+      last_check_time = check_time;
+      if (!member->is_probing && now >= member->check_start_time + min_check_duration) {
+        start_check(member);
+      }
+      // This process may have been descheduled past check_time.
+      discovery_time =
+          std::max(check_time + std::max(min_check_duration, member->response_delay * 3 / 2),
+                   now + min_check_duration / 2);
     }
-    if (!requires_primary && member->unreachable_time >= start_time) {
-      co_return make_error(ErrorCode::unavailable, "{} does not answer", member->peer.name);
+    MonotonicTime wake_time = now < check_time ? check_time : discovery_time;
+    if (now < wake_time && attempt.is_linked()) {
+      watcher.unlink();
+    } else {
+      wake_time = no_deadline;
+      if (!watcher.is_linked()) start_watching(watcher);
+      CO_RETURN_IF_ERROR(check_awaitable(attempt, requires_primary));
     }
-    Status reachable = check_any_reachable(start_time);
-    if (!reachable.ok()) co_return merge_outcome(std::move(reachable).error(), true);
-    co_await pending.finished.wait(std::min(pending.get_deadline(), verification_time));
-    if (runtime_.get_monotonic_time() >= verification_time) {
+    if (now >= verification_time) {
       pending.verify_delivery();
-      verification_time = runtime_.get_deadline_after(options_.probe_timeout);
+      verification_time = now + options_.probe_timeout;
     }
+    co_await pending.finished.wait(
+        std::min({pending.get_deadline(), verification_time, wake_time}));
   }
+  if (pending.is_finished && pending.status.ok()) record_answer(attempt);
   // Calls with a timeout below discovery_delay would otherwise go to a silent member for ever.
-  if (!pending.is_finished && !watcher.is_linked()) start_probes();
-  const MonotonicTime now = runtime_.get_monotonic_time();
-  if (pending.is_finished && pending.status.ok() && now >= start_time + options_.discovery_delay) {
-    member->late_answer_time = now;
+  if (!pending.is_finished && std::max(member->late_answer_time, member->confirmation_time) <
+                                  now - 2 * options_.discovery_delay) {
+    start_probes();
   }
   co_return pending.take_status();
+}
+
+Status ReplicaSetClient::check_awaitable(const Attempt& attempt, bool requires_primary) {
+  const MemberPointer& member = attempt.member;
+  if (requires_primary && primary_ && primary_ != member) {
+    WAYBILL_PROBE(runtime_, "client_abandoned_former_primary");
+    // The later calls to it would each wait out their own discovery_delay.
+    member->attempts.clear_and_dispose(
+        [](Attempt* other) { other->pending.finished.notify_all(); });
+    return merge_outcome(make_error(ErrorCode::not_primary, "{} replaced {} as primary",
+                                    primary_->peer.name, member->peer.name),
+                         true);
+  }
+  if (!requires_primary && member->unreachable_time >= attempt.start_time) {
+    return make_error(ErrorCode::unavailable, "{} does not answer", member->peer.name);
+  }
+  Status reachable = check_any_reachable(attempt.start_time);
+  if (!reachable.ok()) return merge_outcome(std::move(reachable).error(), true);
+  return {};
 }
 
 Task<Status> ReplicaSetClient::discover_primary(MonotonicTime deadline) {
@@ -291,12 +350,13 @@ Duration ReplicaSetClient::get_silence_timeout(const MemberState& member,
   const Duration delay = options_.discovery_delay;
   // The first handshakes of a new client wait for one another.
   if (!client_.has_received_data(member.peer)) return delay + options_.probe_timeout;
-  return delay +
+  return delay + member.response_delay +
          std::clamp(std::max(member.probe_duration, other_probe_duration), delay, 2 * delay);
 }
 
 MonotonicTime ReplicaSetClient::get_progress_time(const MemberState& member) const {
-  return std::max(member.late_answer_time, client_.get_credit_time(member.peer));
+  return std::max(
+      {member.late_answer_time, member.confirmation_time, client_.get_credit_time(member.peer)});
 }
 
 Task<> ReplicaSetClient::probe_member(MemberPointer member) {
@@ -313,7 +373,8 @@ Task<> ReplicaSetClient::probe_member(MemberPointer member) {
     for (const MemberPointer& other : members_) {
       const MonotonicTime since =
           std::max({other->silent_since, get_progress_time(*other), answering_since});
-      if (since < start_time - get_silence_timeout(*other, member->probe_duration)) {
+      if (since < start_time - get_silence_timeout(*other, member->probe_duration) &&
+          !client_.is_handshaking(other->peer)) {
         request.add_silent_names(other->peer.name);
       }
     }
@@ -327,6 +388,7 @@ Task<> ReplicaSetClient::probe_member(MemberPointer member) {
       member->probe_duration = member->discovery_answer_time - start_time;
       member->unreachable_time.reset();
       observe_reply(*member, *reply);
+      observe_health(member, *reply);
       co_await yield(runtime_);
     } else {
       // The probe may have waited behind earlier calls or their answers.

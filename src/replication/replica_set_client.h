@@ -100,7 +100,7 @@ class ReplicaSetClient {
     IntrusiveList<Attempt> attempts;
     bool is_probing = false;
     bool is_polling = false;
-    bool is_connecting = false;
+    bool is_checking = false;
     // When a discovery request last failed, unless one has succeeded since.
     std::optional<MonotonicTime> unreachable_time;
     // The error of that request.
@@ -111,11 +111,16 @@ class ReplicaSetClient {
     Duration probe_duration{};
     // When it last answered a discovery request.
     MonotonicTime discovery_answer_time = MonotonicTime::min();
-    // When it last answered a call that was older than discovery_delay.
+    // When it last answered a call that was older than half of discovery_delay.
     MonotonicTime late_answer_time = MonotonicTime::min();
+    // When it last answered a check or a probe, as a healthy primary if it is primary_.
+    MonotonicTime confirmation_time = MonotonicTime::min();
+    MonotonicTime check_start_time = MonotonicTime::min();
+    // How long its last check took, lowered by the calls that it has answered sooner since.
+    Duration response_delay{};
     // Follower reads try other members first until then.
     MonotonicTime avoid_until{};
-    // Of the last connect_member, which is repeated after round_trip_expiry for nearest reads.
+    // Of the last check_member, which is repeated after round_trip_expiry for nearest reads.
     std::optional<Duration> round_trip;
     MonotonicTime round_trip_expiry = MonotonicTime::min();
   };
@@ -157,40 +162,45 @@ class ReplicaSetClient {
     // A known primary that answers promptly costs no further coroutine and one timer.
     if (primary_ && (policy == Policy::primary || policy == Policy::primary_idempotent)) {
       rpc::Client::PendingCall& pending = start_attempt(call, primary_);
-      if (!pending.is_finished) co_await wait_for_prompt_answer(*call.attempt, deadline);
-      if (pending.is_finished && pending.status.ok()) co_return std::move(reply);
+      if (!pending.is_finished) {
+        co_await pending.finished.wait(std::min(deadline, get_check_time(*call.attempt, true)));
+      }
+      if (pending.is_finished && pending.status.ok()) {
+        record_answer(*call.attempt);
+        co_return std::move(reply);
+      }
     }
     CO_RETURN_IF_ERROR(co_await dispatch_call(call, deadline, policy));
     co_return std::move(reply);
   }
 
   rpc::Client::PendingCall& start_attempt(Call& call, MemberPointer member);
-  WaitAwaiter wait_for_prompt_answer(Attempt& attempt, MonotonicTime deadline) const {
-    return attempt.pending.finished.wait(std::min(deadline, get_discovery_time(attempt)));
-  }
-  // A member that answers other calls is only busy, and discovery would add to its load.
-  MonotonicTime get_discovery_time(const Attempt& attempt) const {
-    if (!attempt.is_linked()) return attempt.start_time;
-    return std::max(attempt.start_time, attempt.member->late_answer_time) +
-           options_.discovery_delay;
-  }
+  // When to check the member if `attempt` has no answer by then. One that answers other late calls
+  // is only busy, and questions would add to its load.
+  MonotonicTime get_check_time(const Attempt& attempt, bool requires_primary) const;
+  void record_answer(const Attempt& attempt) const;
   Task<Status> dispatch_call(Call& call, MonotonicTime deadline, Policy policy);
   Task<Status> call_until_answered(Call& call, MonotonicTime deadline, bool is_idempotent);
-  Task<Status> call_each_member(Call& call, MonotonicTime deadline, Policy policy);
+  Task<Status> call_each_member(Call& call, Policy policy);
   // Moves the nearest of `members` to the front and returns their count.
   std::size_t partition_nearest(std::vector<MemberPointer>& members);
-  Task<Status> finish_attempt(Attempt& attempt, MonotonicTime deadline, bool requires_primary);
+  Task<Status> finish_attempt(Attempt& attempt, bool requires_primary);
+  // Fails if discovery shows that no answer to `attempt` can be expected.
+  Status check_awaitable(const Attempt& attempt, bool requires_primary);
   Task<Status> discover_primary(MonotonicTime deadline);
   Task<> probe_member(MemberPointer member);
   Task<> poll_member(MemberPointer member);
   void connect_next_follower();
-  Task<> connect_member(MemberPointer member);
+  void start_check(const MemberPointer& member);
+  // Sends one question, which the member answers at once and ahead of its queued requests.
+  Task<> check_member(MemberPointer member);
+  void observe_health(const MemberPointer& member, const FindPrimaryReply& reply);
 
   void start_watching(Watcher& watcher);
   void start_probes();
   // How long `member` may leave a probe unanswered before the other members are told.
   Duration get_silence_timeout(const MemberState& member, Duration other_probe_duration) const;
-  // When `member` last answered a late call, or reported that it is reading a large one.
+  // When `member` last answered a late call or a check, or reported that it is reading a large one.
   MonotonicTime get_progress_time(const MemberState& member) const;
   void notify_watchers();
   void adopt_members(ReplicaSet replica_set);

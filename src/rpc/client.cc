@@ -15,7 +15,9 @@ namespace waybill::rpc {
 namespace {
 
 constexpr std::size_t max_unsent_bytes = 64 * mebibyte;
-constexpr Duration min_verification_interval = 100ms;
+constexpr Duration min_verification_interval = 400ms;
+// Replacing a connection sooner would waste its handshake, and add another to the peer's backlog.
+constexpr Duration handshake_timeout = 10s;
 
 Error make_malformed_reply_error() { return {ErrorCode::protocol_error, "malformed reply", true}; }
 
@@ -33,9 +35,7 @@ class Client::Connection final : StreamHandler {
 
   Status send_request(PendingCall& call, const google::protobuf::MessageLite& request) {
     const MonotonicTime now = runtime_.get_monotonic_time();
-    if (ping_deadline_ && now > *ping_deadline_) {
-      close_stream(make_error(ErrorCode::unavailable, "no answer to a ping"));
-    }
+    close_silent_stream(now);
     if (!stream_) RETURN_IF_ERROR(open_stream());
     FrameHeader header{FrameKind::request, call.method.id, last_call_id_ + 1,
                        runtime_.get_hybrid_clock().get_time()};
@@ -82,9 +82,7 @@ class Client::Connection final : StreamHandler {
   }
 
   void verify_liveness() {
-    if (ping_deadline_ && runtime_.get_monotonic_time() > *ping_deadline_) {
-      close_stream(make_error(ErrorCode::unavailable, "no answer to a ping"));
-    }
+    close_silent_stream(runtime_.get_monotonic_time());
     if (!stream_) return;
     verify_delivery();
     send_ping();
@@ -94,6 +92,10 @@ class Client::Connection final : StreamHandler {
     return last_input_time_ + client_.options_.silence_timeout;
   }
   bool has_received_data() const { return last_input_time_ != MonotonicTime(); }
+  bool is_handshaking() const {
+    return stream_ && stream_->is_handshaking() &&
+           runtime_.get_monotonic_time() < open_time_ + handshake_timeout;
+  }
   MonotonicTime get_credit_time() const { return credit_time_; }
   const Peer& get_peer() const { return peer_; }
   std::uint16_t get_version() const { return version_; }
@@ -102,7 +104,13 @@ class Client::Connection final : StreamHandler {
   using MessagePointer = std::unique_ptr<google::protobuf::MessageLite>;
   using ReplyStage = PendingCall::ReplyStage;
 
+  void close_silent_stream(MonotonicTime now) {
+    if (!ping_deadline_ || now <= *ping_deadline_ || is_handshaking()) return;
+    close_stream(make_error(ErrorCode::unavailable, "no answer to a ping"));
+  }
+
   Status open_stream() {
+    open_time_ = runtime_.get_monotonic_time();
     if (client_.reverse_streams_ != nullptr) stream_ = client_.reverse_streams_->take_stream(peer_);
     if (!stream_) stream_ = runtime_.get_network().connect(peer_.address, Channel::internal);
     stream_->set_handler(*this);
@@ -298,6 +306,7 @@ class Client::Connection final : StreamHandler {
   std::optional<FrameWriter> writer_;
   FrameAssembler assembler_;
   std::uint16_t version_ = client_.identity_.versions.oldest;
+  MonotonicTime open_time_;
   MonotonicTime last_input_time_;
   MonotonicTime credit_time_ = MonotonicTime::min();
   IntrusiveList<PendingCall> calls_;
@@ -341,6 +350,11 @@ std::uint16_t Client::get_protocol_version(const Peer& peer) const {
 bool Client::has_received_data(const Peer& peer) const {
   const auto found = connections_.find(peer);
   return found != connections_.end() && found->second->has_received_data();
+}
+
+bool Client::is_handshaking(const Peer& peer) const {
+  const auto found = connections_.find(peer);
+  return found != connections_.end() && found->second->is_handshaking();
 }
 
 MonotonicTime Client::get_credit_time(const Peer& peer) const {

@@ -97,6 +97,8 @@ class Client {
   std::uint16_t get_protocol_version(const Peer& peer) const;
   // Whether any connection to `peer` has delivered data.
   bool has_received_data(const Peer& peer) const;
+  // Whether `peer` is reachable, but may be working through a backlog of TLS handshakes.
+  bool is_handshaking(const Peer& peer) const;
   // When `peer` last reported that it is reading a large request. On a slow link, later requests
   // wait behind the fragments that the kernel holds. MonotonicTime::min() if it never has.
   MonotonicTime get_credit_time(const Peer& peer) const;

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "base/time.h"
 #include "runtime/input_buffer.h"
 
 namespace waybill {
@@ -84,6 +85,9 @@ class Stream {
   virtual const std::string& get_peer_address() const = 0;
   // Whether the connection was established. If not, the peer has received nothing.
   virtual bool was_connected() const = 0;
+  // Whether the peer's host has accepted the connection, but the peer may not have finished the TLS
+  // handshake: it has sent no data yet.
+  virtual bool is_handshaking() const { return false; }
 
  protected:
   // Must arrange for the output buffer to be sent at the end of the turn.
@@ -167,6 +171,8 @@ class Network {
   // Returns at once. Output is buffered until connected; a failure arrives as handle_close. There
   // is no connection timeout: the caller destroys a stream that stays silent.
   virtual std::unique_ptr<Stream> connect(const std::string& address, Channel channel) = 0;
+  // How long input waits to be read because more connections are ready than a turn takes.
+  virtual Duration get_input_delay() const { return {}; }
 };
 
 struct HostAndPort {

@@ -110,6 +110,7 @@ Task<Status> SocketStream::connect_socket(Channel channel, const TlsContext* tls
 Task<Status> SocketStream::secure_socket(FileDescriptor socket, TlsContext context,
                                          std::optional<std::string> server_host) {
   Runtime& runtime = environment_.runtime;
+  is_handshaking_ = true;
   std::optional<Result<TlsSocket>> result = co_await run_with_deadline(
       runtime,
       run_tls_handshake(runtime, environment_.loop, std::move(context), std::move(socket),
@@ -239,6 +240,7 @@ bool SocketStream::receive_some_input() {
       return false;
     }
     if (*count == 0) return true;
+    is_handshaking_ = false;
     total_bytes += *count;
     has_large_input_ = total_bytes >= large_transfer_bytes / 2;
     const bool is_alive = reserved.empty() ? deliver_data({environment_.read_buffer.data(), *count})

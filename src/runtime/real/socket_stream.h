@@ -38,6 +38,7 @@ class SocketStream final : Pollable, public Stream, public ListHook<SocketStream
   std::size_t get_unsent_bytes() const override { return get_pending_bytes() - sent_bytes_; }
   const std::string& get_peer_address() const override { return peer_address_; }
   bool was_connected() const override { return was_connected_; }
+  bool is_handshaking() const override { return is_handshaking_; }
   void allow_pacing() override;
   void set_bulk(bool is_bulk) override;
 
@@ -85,6 +86,7 @@ class SocketStream final : Pollable, public Stream, public ListHook<SocketStream
   std::size_t sent_bytes_ = 0;
   std::uint32_t interest_ = 0;
   bool was_connected_ = false;
+  bool is_handshaking_ = false;
   // To or from another node. Its large messages are interleaved with urgent ones.
   bool is_internal_;
   // An outgoing connection to another node, whose input finishes work that is in progress.
