@@ -1,85 +1,65 @@
 #!/usr/bin/env node
-// Measures a cluster's peak, then offers a multiple of it under checked open-loop load, and reports
-// what was served, refusals, errors, elections and memory.
+// Measures what a cluster serves beyond its capacity and beside a slow shard, under checked load.
+// The nodes that are the bottleneck get a CPU quota, which requires root. See docs/overload.md.
 import { parseArgs } from 'node:util';
-import {
-  FigureTable,
-  clusterFlags,
-  getReport,
-  measurePeak,
-  readResidentBytes,
-  startLoad,
-  startMeasuredCluster,
-} from './measurement.js';
+import { waybillBinary } from '../tests/harness/process.js';
+import { FigureTable, clusterFlags } from './measurement.js';
+import { cases } from './overload/cases.js';
+import { LimitedCluster } from './overload/limited_cluster.js';
 
 const options = parseArgs({
   options: {
     ...clusterFlags,
-    'load-factor': { type: 'string', default: '2' },
-    // Each has one request in flight, so this is the most that can queue in the cluster.
-    connections: { type: 'string', default: '18000' },
-    'peak-connections': { type: 'string', default: '256' },
-    'peak-duration': { type: 'string', default: '20' },
-    duration: { type: 'string', default: '600' },
-    ranges: { type: 'string', default: '240' },
-    mix: { type: 'string', default: 'main' },
-    'move-interval-ms': { type: 'string', default: '5000' },
+    documents: { type: 'string', default: '9000' },
+    'generator-threads': { type: 'string', default: '2' },
+    // The nodes' programs. WAYBILL_BINARY generates the load.
+    binaries: { type: 'string', default: waybillBinary },
+    cases: { type: 'string', default: Object.keys(cases).join(',') },
+    // Cores of each limited node.
+    quota: { type: 'string', default: '0.1' },
+    // Percentages of the capacity.
+    loads: { type: 'string', default: '100,150,300' },
+    connections: { type: 'string', default: '4000' },
+    duration: { type: 'string', default: '5' },
     rounds: { type: 'string', default: '3' },
   },
 }).values;
+const binaries = options.binaries.split(',');
+const loads = options.loads.split(',').map(Number);
 
-/**
- * Returns the figures of one run by name.
- * @param {Awaited<ReturnType<typeof startMeasuredCluster>>} cluster
- */
-async function measureOverload(cluster) {
-  const pids = await cluster.getPids();
-  const routerPids = await cluster.getRouterPids();
-  const { ranges, mix, connections, duration } = options;
-  const flags = { ranges, mix, 'move-interval-ms': options['move-interval-ms'] };
-  const peak = await measurePeak(cluster, options, {
-    ...flags,
-    connections: options['peak-connections'],
-    duration: options['peak-duration'],
-  });
-
-  const initialElectionCount = await cluster.countElections();
-  const rate = Math.round(peak * Number(options['load-factor']));
-  const overloadFlags = { ...flags, 'skip-load': true, rate, connections, duration, warmup: 2 };
-  const bench = startLoad(cluster, options, overloadFlags);
-  await bench.waitUntilRunning();
-  let routerMebibytes = 0;
-  let memberMebibytes = 0;
-  const sampler = setInterval(() => {
-    for (const pid of pids) {
-      const mebibytes = readResidentBytes(pid, 'VmRSS') / 2 ** 20;
-      if (routerPids.includes(pid)) routerMebibytes = Math.max(routerMebibytes, mebibytes);
-      else memberMebibytes = Math.max(memberMebibytes, mebibytes);
-    }
-  }, 1000);
-  const report = await getReport(bench).finally(() => clearInterval(sampler));
-  const stalls = Object.values(report.max_stall_us);
-  return {
-    'Peak, operations/s': peak,
-    'Served, operations/s': report.operations_per_second,
-    'Served, % of peak': (100 * report.operations_per_second) / peak,
-    'Client retries': report.totals.retries,
-    'Client errors': report.totals.errors,
-    Elections: (await cluster.countElections()) - initialElectionCount,
-    // Only single-key requests are timed from when they were sent.
-    'Longest request, ms': stalls.length > 0 ? Math.max(...stalls) / 1000 : NaN,
-    'Largest router, MiB': routerMebibytes,
-    'Largest member, MiB': memberMebibytes,
-  };
-}
-
-const table = new FigureTable();
-for (let round = 0; round < Number(options.rounds); round++) {
-  const cluster = await startMeasuredCluster(options);
-  try {
-    table.addFigures(options.system, await measureOverload(cluster));
-  } finally {
-    await cluster.destroy();
+for (const name of options.cases.split(',')) {
+  if (!(name in cases)) {
+    throw new Error(`--cases has "${name}"; expected ${Object.keys(cases).join(', ')}`);
   }
+  const { shards, routers, selectLimitedNodes, flags, measure } = cases[name];
+  /**
+   * @template T
+   * @param {string} binary
+   * @param {(cluster: LimitedCluster) => Promise<T>} runStep
+   */
+  const runOnCluster = (binary, runStep) =>
+    LimitedCluster.run(
+      { ...options, shards: String(shards), routers: String(routers) },
+      binary,
+      async (cluster) => {
+        await cluster.limitNodes(await selectLimitedNodes(cluster));
+        return runStep(cluster);
+      },
+    );
+  const table = new FigureTable();
+  for (let round = 0; round < Number(options.rounds); round++) {
+    // The highest closed-loop throughput of any binary.
+    let capacity = 0;
+    for (const binary of binaries) {
+      const throughput = await runOnCluster(binary, (cluster) => cluster.measureCapacity(flags));
+      table.addFigures(`${binary}: closed loop`, { 'Operations/s': throughput });
+      capacity = Math.max(capacity, throughput);
+    }
+    for (const binary of binaries) {
+      /** @type {import('./overload/cases.js').Recorder} */
+      const record = (row, figures) => table.addFigures(`${binary}: ${row}`, figures);
+      await runOnCluster(binary, (cluster) => measure(cluster, capacity, record, loads));
+    }
+  }
+  console.log(`## ${name}\n\n${table.formatMarkdown()}\n`);
 }
-console.log(table.formatMarkdown());

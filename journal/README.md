@@ -72,6 +72,8 @@ The files describe the code at the time of the decision. [bugs/](bugs) has one w
 - [Large requests on a router's loop](router_neighbours.md)
 - [Seeing and stopping operations, and sharing a router's limits](router_operations.md)
 - [One stalled shard and the clients' connection pools](shard_isolation.md)
+- [Admission control](admission_control.md)
+- [Probing a silent member, not a slow one](probes.md)
 
 ## Catalog and range moves
 

@@ -51,7 +51,7 @@ groups:
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: '{{ $labels.shard }} answers no {{ $labels.kind }} of some router.'
+          summary: '{{ $labels.shard }} answers no {{ $labels.kind }} of some router in time.'
 
       - alert: WaybillRouterIsolated
         expr: waybill_router_isolated == 1
@@ -187,6 +187,13 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: '{{ $labels.instance }} refuses requests because of overload.'
+
+      - alert: WaybillShardSheds
+        expr: sum by (job, shard) (rate(waybill_shed_commands_total[1m])) > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: '{{ $labels.shard }} receives more requests than it can serve; see overload.md.'
 
       # These need `waybill archive --metrics-address`. WaybillNodeDown reports a stopped archiver.
       - alert: WaybillArchiveBehind

@@ -20,6 +20,7 @@ inline constexpr rpc::Method<WriteRequest, WriteReply> write_documents{
 inline constexpr rpc::Method<LocateRequest, LocateReply> locate_document{
     203, WorkClass::point, rpc::Cancellation::at_any_time};
 inline constexpr rpc::Method<CollectionSizeRequest, CollectionSizeReply> get_collection_size{204};
+// Only routers of release 0.2.0 call it.
 inline constexpr rpc::Method<ProgressRequest, ProgressReply> check_progress{209};
 inline constexpr rpc::Method<ReleaseSnapshotRequest, Acknowledgement> release_snapshot{212};
 inline constexpr rpc::Method<ListUsersRequest, UserList> read_users{421};

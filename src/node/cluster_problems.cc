@@ -71,6 +71,10 @@ void check_set(Reports members, std::optional<std::uint64_t> expected_id,
            fmt::format("{} has discarded writes that a recovery gave up; move away or delete {}",
                        member.peer.name, fmt::join(member.status->discarded_entry_paths(), ", "))});
     }
+    if (member.status.ok() && member.status->shed_percent() > 0) {
+      problems.push_back({false, fmt::format("{} is overloaded, and sheds {}% of its requests",
+                                             member.peer.name, member.status->shed_percent())});
+    }
     if (member.node.clock_error_seconds() != 0) {
       problems.push_back({false, fmt::format("the wall clock of {} is off by {} s",
                                              member.peer.name, member.node.clock_error_seconds())});

@@ -25,6 +25,8 @@ void update_gauges(MetricsRegistry& metrics, Node& node) {
   }
   metrics.get_gauge("waybill_member_lag_seconds", "Time since a follower was known to be current.")
       .set_value(double(status.lag_ms()) / 1000);
+  metrics.get_gauge("waybill_member_admitted_ratio", "Share of point requests that it admits.")
+      .set_value(1 - double(status.shed_percent()) / 100);
   metrics.get_gauge("waybill_member_applied_index", "The last log entry applied.")
       .set_value(double(status.applied_index()));
   metrics.get_gauge("waybill_member_log_bytes", "Size of the retained log.")

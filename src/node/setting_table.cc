@@ -105,8 +105,7 @@ std::vector<Setting> list_router_settings(router::Options& options) {
       {"request_timeout_ms", &options.request_timeout,
        "How long a router retries a request that has no maxTimeMS", 1},
       {"shard_stall_timeout_ms", &options.shard_stall_timeout,
-       "A shard that answers neither a request nor a probe within this time is stalled; 0 disables "
-       "that"},
+       "A shard that delays all requests by this time is stalled; 0 disables that"},
       {"max_stalled_command_count", &options.max_stalled_command_count,
        "Most commands per router that wait for a stalled shard; further ones are refused as "
        "overload",

@@ -75,17 +75,6 @@ Task<Result<FindPrimaryReply>> wait_for_members(LocalMember& member,
   co_return consensus.describe_primary();
 }
 
-bool is_healthy_primary(const Consensus& consensus, const Options& options) {
-  const Core& core = consensus.get_core();
-  const Primary* primary = core.find_primary_role();
-  if (primary == nullptr || !consensus.is_serving_primary()) return false;
-  int surplus_vote_count = 1;
-  for (const FollowerProgress& follower : primary->followers) {
-    if (follower.is_voter) surplus_vote_count += core.is_available(follower) ? 1 : -1;
-  }
-  return surplus_vote_count > 0 && core.get_stall() < options.election_timeout / 2;
-}
-
 Task<Result<FindPrimaryReply>> serve_find_primary(LocalMember& member,
                                                   const FindPrimaryRequest& request) {
   const MemberContext& context = member.get_context();
@@ -113,9 +102,7 @@ Task<Result<FindPrimaryReply>> serve_find_primary(LocalMember& member,
   }
   // The client then sends the reads that wait here to another member.
   CO_RETURN_IF_ERROR(member.check_follower_disk());
-  FindPrimaryReply reply = consensus.describe_primary();
-  reply.set_is_healthy_primary(is_healthy_primary(consensus, context.options));
-  co_return reply;
+  co_return member.describe_health();
 }
 
 Task<Result<ReplicaSet>> serve_change_members(LocalMember& member,
@@ -239,6 +226,9 @@ void register_handlers(rpc::Server& server, Replica& replica, LocalMember& membe
   bind_handler(server, find_primary_method, member, serve_find_primary);
   bind_handler(server, change_members_method, member, serve_change_members);
   bind_handler(server, get_log_time_method, member, serve_log_time);
+  server.register_handler(measure_cpu_speed_method, [&member](const Empty& /*request*/) {
+    return measure_cpu_speed(member.get_context().runtime);
+  });
   register_snapshot_handlers(server, member);
   bind_handler(server, pull_method, member, serve_pull);
   bind_handler(server, vote_method, member, serve_vote);

@@ -64,6 +64,12 @@ void LocalMember::complete_local_state(LocalState& local) const {
   if (!leadership_) return;
   local.request_time =
       std::max(leadership_->get_request_time(), context_.server.get_fragment_time());
+  const Primary* primary = consensus_.get_core().find_primary_role();
+  const auto has_complaint = [](const auto& follower) { return follower.client_cut > Duration(); };
+  if (primary != nullptr && std::ranges::any_of(primary->followers, has_complaint)) {
+    local.caller_count = context_.server.count_callers(context_.runtime.get_monotonic_time() -
+                                                       context_.options.election_timeout);
+  }
 }
 
 // Every member syncs the same entries, so their ages are comparable. Applying and reading count

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "replication/checkpoint_server.h"
+#include "replication/control/slow_machine.h"
 #include "replication/leadership.h"
 #include "replication/loop_delay_filter.h"
 #include "replication/repair.h"
@@ -46,6 +47,7 @@ class LocalMember final : Consensus::Listener {
   Status check_follower_disk() const;
 
   MemberStatus describe_status();
+  FindPrimaryReply describe_health();
 
  private:
   void complete_local_state(LocalState& local) const override;
@@ -56,6 +58,7 @@ class LocalMember final : Consensus::Listener {
   void handle_progress() override {
     leadership_->observe_progress();
     repair_.expire_last_copy();
+    slow_machine_check_.observe_progress(leadership_);
   }
   void handle_healthier_follower(const std::string& member_name) override;
 
@@ -84,6 +87,7 @@ class LocalMember final : Consensus::Listener {
   std::shared_ptr<Leadership> leadership_;
   mutable LoopDelayFilter loop_delay_filter_{context_.runtime.get_scheduler()};
   bool is_handing_over_ = false;
+  SlowMachineCheck slow_machine_check_{context_};
   Counter& won_elections_;
   DelayGauge unsynced_gauge_;
   DelayGauge uncommitted_gauge_;

@@ -70,6 +70,39 @@ Status LocalMember::check_follower_disk() const {
       fmt::format("has waited {} ms for its disk", to_milliseconds(stall)));
 }
 
+FindPrimaryReply LocalMember::describe_health() {
+  FindPrimaryReply reply = consensus_.describe_primary();
+  ServiceDelays& delays = *reply.mutable_delays();
+  if (!context_.is_started) return reply;
+  const auto encode_delay = [](Duration delay) {
+    return to_milliseconds(std::min<Duration>(delay, 1min));
+  };
+  const Duration queue_delay =
+      context_.server.get_admission().get_least_delay(context_.runtime.get_monotonic_time());
+  const Core& core = consensus_.get_core();
+  const Primary* primary = core.find_primary_role();
+  if (primary == nullptr) {
+    if (consensus_.check_serving().ok() && !lag_tracker_.is_behind()) {
+      delays.set_follower_read_ms(encode_delay(queue_delay));
+    }
+    return reply;
+  }
+  if (!consensus_.is_serving_primary()) return reply;
+  delays.set_write_ms(
+      encode_delay(std::max({queue_delay, measure_uncommitted_age(), applier_.measure_stall()})));
+  int surplus_vote_count = 1;
+  for (const FollowerProgress& follower : primary->followers) {
+    if (follower.is_voter) surplus_vote_count += core.is_available(follower) ? 1 : -1;
+  }
+  if (surplus_vote_count <= 0) {
+    delays.clear_write_ms();
+    return reply;
+  }
+  delays.set_read_ms(encode_delay(queue_delay));
+  reply.set_is_healthy_primary(core.get_stall() < context_.options.election_timeout / 2);
+  return reply;
+}
+
 MemberStatus LocalMember::describe_status() {
   const Core& core = consensus_.get_core();
   MemberStatus status;
@@ -108,6 +141,10 @@ MemberStatus LocalMember::describe_status() {
   status.set_is_halted(applier_.find_failure() != nullptr);
   status.set_log_bytes(log.get_file_bytes_after(0));
   if (!consensus_.is_primary()) status.set_lag_ms(to_milliseconds(lag_tracker_.estimate_lag()));
+  const rpc::AdmissionController& admission = context_.server.get_admission();
+  if (admission.get_shedding_duration(context_.runtime.get_monotonic_time()) > Duration()) {
+    status.set_shed_percent(rpc::all_percent - admission.get_admitted_percent());
+  }
   const Duration client_cut = consensus_.is_primary() ? core.get_stall() : Duration::zero();
   status.set_is_late(std::max({measure_stall(), measure_uncommitted_age(), client_cut}) >=
                      context_.options.election_timeout);

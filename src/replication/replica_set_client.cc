@@ -15,6 +15,8 @@ constexpr int avoidance_factor = 2;
 constexpr std::size_t attempts_per_connect = 512;
 // Bounds the time by which a slow member's failure is noticed later than a fast one's.
 constexpr Duration max_response_delay = 200ms;
+// A share that no answer has repeated for this long no longer applies.
+constexpr Duration admitted_percent_lifetime = 500ms;
 // The values of localThresholdMS and heartbeatFrequencyMS in MongoDB's server selection.
 constexpr Duration latency_window = 15ms;
 constexpr Duration round_trip_lifetime = 10s;
@@ -76,6 +78,35 @@ bool ReplicaSetClient::is_failing_over() const {
          !(primary_ && is_answering(primary_));
 }
 
+std::uint8_t ReplicaSetClient::get_admitted_percent(RequestKind kind) const {
+  const MonotonicTime now = runtime_.get_scheduler().get_recent_time();
+  const auto get_percent = [now](const MemberState& member) {
+    return now < member.admitted_percent_expiry ? member.admitted_percent : rpc::all_percent;
+  };
+  if (kind != RequestKind::follower_read) {
+    return primary_ ? get_percent(*primary_) : rpc::all_percent;
+  }
+  std::uint8_t percent = 0;
+  for (const MemberPointer& member : members_) {
+    if (member != primary_) percent = std::max(percent, get_percent(*member));
+  }
+  return percent == 0 ? rpc::all_percent : percent;
+}
+
+void ReplicaSetClient::check_members(RequestKind kind) {
+  const MonotonicTime now = runtime_.get_monotonic_time();
+  for (const MemberPointer& member : members_) {
+    if ((member == primary_) != (kind == RequestKind::follower_read) &&
+        is_check_due(*member, now)) {
+      start_check(member);
+    }
+  }
+}
+
+bool ReplicaSetClient::is_check_due(const MemberState& member, MonotonicTime now) const {
+  return now >= member.check_start_time + options_.discovery_delay / 2;
+}
+
 Task<Status> ReplicaSetClient::dispatch_call(Call& call, MonotonicTime deadline, Policy policy) {
   if (policy == Policy::follower || policy == Policy::any_member || policy == Policy::nearest) {
     return call_each_member(call, policy);
@@ -131,6 +162,7 @@ Task<Status> ReplicaSetClient::call_each_member(Call& call, Policy policy) {
   };
   std::vector<MemberPointer> untried = members_;
   std::optional<Error> refusal;
+  std::optional<Error> shed_error;
   Error failure =
       make_error(ErrorCode::unavailable, "no member of {} answered", replica_set_.name());
   while (!untried.empty()) {
@@ -139,7 +171,8 @@ Task<Status> ReplicaSetClient::call_each_member(Call& call, Policy policy) {
     const auto followers_end =
         std::partition(untried.begin(), untried.end(),
                        [&](const auto& member) { return !is_known_primary(member); });
-    if (followers_end == untried.begin() && !includes_primary) break;
+    // The followers' excess must not overload the primary too.
+    if (followers_end == untried.begin() && (!includes_primary || shed_error)) break;
     const auto preferred_end =
         std::partition(untried.begin(), followers_end,
                        [now](const auto& member) { return member->avoid_until <= now; });
@@ -157,6 +190,9 @@ Task<Status> ReplicaSetClient::call_each_member(Call& call, Policy policy) {
     if (is_role_refusal(status.error().code)) {
       observe_refusal(*member, status.error());
       refusal = std::move(status).error();
+    } else if (rpc::is_shed(status.error())) {
+      shed_error = std::move(status).error();
+      continue;
     } else if (is_transport_failure(status.error().code)) {
       failure.message = std::move(status.error().message);
     } else {
@@ -164,6 +200,7 @@ Task<Status> ReplicaSetClient::call_each_member(Call& call, Policy policy) {
     }
     member->avoid_until = runtime_.get_deadline_after(avoidance_factor * options_.probe_timeout);
   }
+  if (shed_error) co_return *std::move(shed_error);
   if (includes_primary) co_return refusal.value_or(failure);
   if (!refusal && untried.empty()) co_return failure;
   // The untried primary may have become a follower, or left with the whole set.
@@ -197,6 +234,7 @@ rpc::Client::PendingCall& ReplicaSetClient::start_attempt(Call& call, MemberPoin
   attempt.term = primary_term_;
   attempt.start_time = runtime_.get_monotonic_time();
   attempt.pending.may_borrow_request = true;
+  attempt.pending.admission = call.admission;
   client_.start_call(attempt.pending, call.method, attempt.member->peer, call.request,
                      call.deadline);
   if (--attempts_until_connect_ == 0) connect_next_follower();
@@ -230,12 +268,28 @@ Task<> ReplicaSetClient::check_member(MemberPointer member) {
   if (!reply.ok()) co_return;
   member->response_delay = std::min(now - start_time, max_response_delay);
   observe_reply(*member, *reply);
-  observe_health(member, *reply);
+  observe_health(member, *reply, start_time);
 }
 
-void ReplicaSetClient::observe_health(const MemberPointer& member, const FindPrimaryReply& reply) {
+void ReplicaSetClient::observe_health(const MemberPointer& member, const FindPrimaryReply& reply,
+                                      MonotonicTime start_time) {
+  const MonotonicTime now = runtime_.get_monotonic_time();
+  const auto record_progress = [&](RequestKind kind, bool is_served, std::uint32_t delay_ms) {
+    // Release 0.2.0 states only its role.
+    if (!reply.has_delays()) {
+      is_served =
+          (reply.primary_name() == member->peer.name) != (kind == RequestKind::follower_read);
+    }
+    MonotonicTime& time = progress_times_[static_cast<std::size_t>(kind)];
+    if (is_served) time = std::max(time, std::min(start_time, now - delay_ms * 1ms));
+  };
+  const ServiceDelays& delays = reply.delays();
+  record_progress(RequestKind::read, delays.has_read_ms(), delays.read_ms());
+  record_progress(RequestKind::write, delays.has_write_ms(), delays.write_ms());
+  record_progress(RequestKind::follower_read, delays.has_follower_read_ms(),
+                  delays.follower_read_ms());
   if (member == primary_ && !reply.is_healthy_primary()) return;
-  member->confirmation_time = runtime_.get_monotonic_time();
+  member->confirmation_time = now;
   // Its calls stop watching, which ends the probes.
   if (!member->attempts.empty()) notify_watchers();
 }
@@ -252,6 +306,11 @@ MonotonicTime ReplicaSetClient::get_check_time(const Attempt& attempt,
 void ReplicaSetClient::record_answer(const Attempt& attempt) const {
   MemberState& member = *attempt.member;
   const MonotonicTime now = runtime_.get_scheduler().get_recent_time();
+  if (attempt.pending.admitted_percent > 0) {
+    member.admitted_percent = attempt.pending.admitted_percent;
+    member.admitted_percent_expiry = now + admitted_percent_lifetime;
+  }
+  if (!attempt.pending.status.ok()) return;
   const Duration latency = now - attempt.start_time;
   if (latency >= options_.discovery_delay / 2) member.late_answer_time = now;
   if (latency < member.response_delay) {
@@ -277,9 +336,7 @@ Task<Status> ReplicaSetClient::finish_attempt(Attempt& attempt, bool requires_pr
     const MonotonicTime check_time = get_check_time(attempt, requires_primary);
     if (now >= check_time && check_time > last_check_time) {
       last_check_time = check_time;
-      if (!member->is_probing && now >= member->check_start_time + min_check_duration) {
-        start_check(member);
-      }
+      if (!member->is_probing && is_check_due(*member, now)) start_check(member);
       // This process may have been descheduled past check_time.
       discovery_time =
           std::max(check_time + std::max(min_check_duration, member->response_delay * 3 / 2),
@@ -300,7 +357,7 @@ Task<Status> ReplicaSetClient::finish_attempt(Attempt& attempt, bool requires_pr
     co_await pending.finished.wait(
         std::min({pending.get_deadline(), verification_time, wake_time}));
   }
-  if (pending.is_finished && pending.status.ok()) record_answer(attempt);
+  if (pending.is_finished) record_answer(attempt);
   // Calls with a timeout below discovery_delay would otherwise go to a silent member for ever.
   if (!pending.is_finished && std::max(member->late_answer_time, member->confirmation_time) <
                                   now - 2 * options_.discovery_delay) {
@@ -354,7 +411,7 @@ Duration ReplicaSetClient::get_silence_timeout(const MemberState& member,
          std::clamp(std::max(member.probe_duration, other_probe_duration), delay, 2 * delay);
 }
 
-MonotonicTime ReplicaSetClient::get_progress_time(const MemberState& member) const {
+MonotonicTime ReplicaSetClient::get_activity_time(const MemberState& member) const {
   return std::max(
       {member.late_answer_time, member.confirmation_time, client_.get_credit_time(member.peer)});
 }
@@ -372,7 +429,7 @@ Task<> ReplicaSetClient::probe_member(MemberPointer member) {
     member->silent_since = std::min(member->silent_since, start_time);
     for (const MemberPointer& other : members_) {
       const MonotonicTime since =
-          std::max({other->silent_since, get_progress_time(*other), answering_since});
+          std::max({other->silent_since, get_activity_time(*other), answering_since});
       if (since < start_time - get_silence_timeout(*other, member->probe_duration) &&
           !client_.is_handshaking(other->peer)) {
         request.add_silent_names(other->peer.name);
@@ -388,11 +445,11 @@ Task<> ReplicaSetClient::probe_member(MemberPointer member) {
       member->probe_duration = member->discovery_answer_time - start_time;
       member->unreachable_time.reset();
       observe_reply(*member, *reply);
-      observe_health(member, *reply);
+      observe_health(member, *reply, start_time);
       co_await yield(runtime_);
     } else {
       // The probe may have waited behind earlier calls or their answers.
-      if (reply.error().code != ErrorCode::timeout || get_progress_time(*member) < start_time) {
+      if (reply.error().code != ErrorCode::timeout || get_activity_time(*member) < start_time) {
         member->unreachable_time = runtime_.get_monotonic_time();
         member->failure = reply.error();
       }

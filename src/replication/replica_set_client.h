@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -14,6 +15,16 @@
 #include "runtime/task_group.h"
 
 namespace waybill::replication {
+
+// Requests that a replica set can fail to serve independently of one another.
+enum class RequestKind : std::uint8_t {
+  read,
+  write,
+  // A read that a follower may serve.
+  follower_read,
+};
+inline constexpr std::array request_kinds = {RequestKind::read, RequestKind::write,
+                                             RequestKind::follower_read};
 
 // Sends requests to the right member of one replica set. It finds the primary on demand, learns
 // membership changes from the members, and sends nothing while it has no calls, unless
@@ -37,8 +48,9 @@ class ReplicaSetClient {
   Task<Result<Reply>> call_primary(rpc::Method<Request, Reply> method,
                                    const std::type_identity_t<Request>& request,
                                    MonotonicTime deadline,
-                                   MonotonicTime search_deadline = no_deadline) {
-    return run_call(method, request, deadline, Policy::primary, search_deadline);
+                                   MonotonicTime search_deadline = no_deadline,
+                                   rpc::Admission admission = {}) {
+    return run_call(method, request, deadline, Policy::primary, admission, search_deadline);
   }
 
   // For idempotent requests: also repeats after an unknown outcome. The final error keeps
@@ -55,16 +67,16 @@ class ReplicaSetClient {
   template <typename Request, typename Reply>
   Task<Result<Reply>> call_follower(rpc::Method<Request, Reply> method,
                                     const std::type_identity_t<Request>& request,
-                                    MonotonicTime deadline) {
-    return run_call(method, request, deadline, Policy::follower);
+                                    MonotonicTime deadline, rpc::Admission admission = {}) {
+    return run_call(method, request, deadline, Policy::follower, admission);
   }
 
   // As call_follower, but tries the primary last, and fails with the last member's error.
   template <typename Request, typename Reply>
   Task<Result<Reply>> call_any_member(rpc::Method<Request, Reply> method,
                                       const std::type_identity_t<Request>& request,
-                                      MonotonicTime deadline) {
-    return run_call(method, request, deadline, Policy::any_member);
+                                      MonotonicTime deadline, rpc::Admission admission = {}) {
+    return run_call(method, request, deadline, Policy::any_member, admission);
   }
 
   // As call_any_member, but first tries the members, primary or not, whose round trip is within
@@ -72,13 +84,24 @@ class ReplicaSetClient {
   template <typename Request, typename Reply>
   Task<Result<Reply>> call_nearest_member(rpc::Method<Request, Reply> method,
                                           const std::type_identity_t<Request>& request,
-                                          MonotonicTime deadline) {
-    return run_call(method, request, deadline, Policy::nearest);
+                                          MonotonicTime deadline, rpc::Admission admission = {}) {
+    return run_call(method, request, deadline, Policy::nearest, admission);
   }
 
   // True while a majority of the members answers this client's discovery requests, and no primary
   // does. Those members then elect another primary, or the silent one hands over to them.
   bool is_failing_over() const;
+
+  // The share of `kind` that the primary, or else the least loaded follower, has lately stated that
+  // it admits.
+  std::uint8_t get_admitted_percent(RequestKind kind) const;
+  // A request of `kind` without a cost of its own would have been served by now, had it been sent
+  // at this time. It advances only with the checks and probes of the members.
+  MonotonicTime get_progress_time(RequestKind kind) const {
+    return progress_times_[static_cast<std::size_t>(kind)];
+  }
+  // Checks the members that serve `kind`, at a limited rate.
+  void check_members(RequestKind kind);
 
   // The newest membership that this client has learned.
   const ReplicaSet& get_replica_set() const { return replica_set_; }
@@ -118,6 +141,9 @@ class ReplicaSetClient {
     MonotonicTime check_start_time = MonotonicTime::min();
     // How long its last check took, lowered by the calls that it has answered sooner since.
     Duration response_delay{};
+    // As its last answer stated it.
+    std::uint8_t admitted_percent = rpc::all_percent;
+    MonotonicTime admitted_percent_expiry;
     // Follower reads try other members first until then.
     MonotonicTime avoid_until{};
     // Of the last check_member, which is repeated after round_trip_expiry for nearest reads.
@@ -144,6 +170,7 @@ class ReplicaSetClient {
     google::protobuf::MessageLite& reply;
     MonotonicTime deadline;
     MonotonicTime search_deadline;
+    rpc::Admission admission;
     std::optional<Attempt> attempt;
   };
 
@@ -155,10 +182,10 @@ class ReplicaSetClient {
 
   template <typename Request, typename Reply>
   Task<Result<Reply>> run_call(rpc::Method<Request, Reply> method, const Request& request,
-                               MonotonicTime deadline, Policy policy,
+                               MonotonicTime deadline, Policy policy, rpc::Admission admission = {},
                                MonotonicTime search_deadline = no_deadline) {
     Reply reply;
-    Call call{method, request, reply, deadline, std::min(deadline, search_deadline)};
+    Call call{method, request, reply, deadline, std::min(deadline, search_deadline), admission};
     // A known primary that answers promptly costs no further coroutine and one timer.
     if (primary_ && (policy == Policy::primary || policy == Policy::primary_idempotent)) {
       rpc::Client::PendingCall& pending = start_attempt(call, primary_);
@@ -191,17 +218,20 @@ class ReplicaSetClient {
   Task<> probe_member(MemberPointer member);
   Task<> poll_member(MemberPointer member);
   void connect_next_follower();
+  bool is_check_due(const MemberState& member, MonotonicTime now) const;
   void start_check(const MemberPointer& member);
   // Sends one question, which the member answers at once and ahead of its queued requests.
   Task<> check_member(MemberPointer member);
-  void observe_health(const MemberPointer& member, const FindPrimaryReply& reply);
+  // `start_time` is when the question was sent.
+  void observe_health(const MemberPointer& member, const FindPrimaryReply& reply,
+                      MonotonicTime start_time);
 
   void start_watching(Watcher& watcher);
   void start_probes();
   // How long `member` may leave a probe unanswered before the other members are told.
   Duration get_silence_timeout(const MemberState& member, Duration other_probe_duration) const;
   // When `member` last answered a late call or a check, or reported that it is reading a large one.
-  MonotonicTime get_progress_time(const MemberState& member) const;
+  MonotonicTime get_activity_time(const MemberState& member) const;
   void notify_watchers();
   void adopt_members(ReplicaSet replica_set);
   void observe_reply(const MemberState& sender, const FindPrimaryReply& reply);
@@ -222,6 +252,7 @@ class ReplicaSetClient {
   // Null after it failed. While primary_term_ is zero it is only a guess.
   MemberPointer primary_;
   Term primary_term_{};
+  std::array<MonotonicTime, request_kinds.size()> progress_times_{};
   std::size_t next_follower_index_;
   // Starts at a random value, so that the clients of one set do not all connect at once.
   std::size_t attempts_until_connect_;

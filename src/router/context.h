@@ -41,6 +41,8 @@ struct ConnectionState {
   // Accepted above max_connection_count: its first command is refused, then it is closed.
   bool is_over_limit = false;
   bool is_closed = false;
+  // The RequestBacklog sheds the current request.
+  bool has_excess_request = false;
   // The running command has written one of the ContendedKeys.
   bool has_contended_write = false;
   // The client reaches the router through a load balancer, so its cursors end with the connection.
@@ -52,6 +54,18 @@ struct ConnectionState {
   std::shared_ptr<const LargeRequest> large_request;
   // Set while a handler runs.
   Context* running_command = nullptr;
+};
+
+// Whether a command is admitted, which is decided once, before its first call to a shard.
+struct CommandAdmission {
+  // The least share that those of its shards admit that are known at the decision.
+  std::uint8_t percent = rpc::all_percent;
+  // Set before the decision for work that waits under overload, and is not refused.
+  bool is_bulk = false;
+  // Set before the decision if the RequestBacklog sheds the request.
+  bool is_router_excess = false;
+  bool is_shed = false;
+  std::uint32_t call_count = 0;
 };
 
 // One command in execution.
@@ -101,6 +115,7 @@ struct Context {
   bool expects_reply = true;
   Condition interrupted;
   std::string_view interruption_cause;
+  CommandAdmission admission;
   OperationProfile profile;
   // auth::authorize adds each privilege that it grants. A cursor requires them again.
   mutable auth::RequiredPrivileges required_privileges;

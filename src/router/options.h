@@ -36,7 +36,7 @@ struct Options {
   // A request that made no progress for this long gets a retryable error at its maxTimeMS, not
   // MaxTimeMSExpired.
   Duration stall_threshold = 100ms;
-  // A shard that answers neither a call nor a probe within this time is stalled. Only this many
+  // A shard that serves no request within this time is stalled. Only this many
   // commands then wait for it, and the others are refused as overload. Zero
   // disables the limit and the detection of an isolated router.
   Duration shard_stall_timeout = 350ms;
@@ -94,7 +94,6 @@ struct Options {
   replication::ClientOptions replica_set_client;
   rpc::ClientOptions rpc;
 
-  // A probe starts after this long without an answer, and has at least twice as long for its own.
   Duration get_stall_check_interval() const { return shard_stall_timeout / 4; }
   // Replaces shard_stall_timeout while a replica set is evidently replacing its primary.
   Duration get_failover_timeout() const { return 3 * shard_stall_timeout; }

@@ -35,7 +35,7 @@ Status Router::start(const std::string& address) {
   port_ = listener_->get_port();
   services_->config_client.follow_members();
   services_->shards.start_loading();
-  services_->stalls.start();
+  services_->health_monitor.start();
   services_->peers.start();
   return {};
 }

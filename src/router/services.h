@@ -7,15 +7,16 @@
 #include "router/auth/user_cache.h"
 #include "router/dispatch/catalog_gate.h"
 #include "router/dispatch/collection_view.h"
+#include "router/dispatch/health_monitor.h"
 #include "router/dispatch/shard_directory.h"
 #include "router/dispatch/shard_partitioner.h"
-#include "router/dispatch/stall_detector.h"
 #include "router/operations/peer_routers.h"
 #include "router/options.h"
 #include "router/protocol/buffer_budget.h"
 #include "router/protocol/command_monitor.h"
 #include "router/protocol/connection_limiter.h"
 #include "router/protocol/fail_point.h"
+#include "router/protocol/request_backlog.h"
 #include "router/read/cursor_registry.h"
 #include "router/read/snapshot_lease.h"
 #include "router/write/contended_keys.h"
@@ -46,7 +47,9 @@ struct Services {
   // Returns an ObjectId greater than those that this router generated in the same second.
   document::ObjectId generate_object_id();
   // False while hello fails, so that drivers select other routers.
-  bool is_selectable() const { return lifecycle == Lifecycle::serving && !stalls.is_isolated(); }
+  bool is_selectable() const {
+    return lifecycle == Lifecycle::serving && !health_monitor.is_isolated();
+  }
   // Answers the awaitable hellos of drivers' monitors.
   void announce_topology_change();
   std::int64_t get_unix_ms() { return to_milliseconds(runtime.get_wall_time().time_since_epoch()); }
@@ -62,7 +65,7 @@ struct Services {
   replication::ReplicaSetClient config_client;
   routing::RoutingCache routing_cache;
   ShardDirectory shards;
-  StallDetector stalls;
+  HealthMonitor health_monitor;
   CatalogGate catalog_gate;
   ShardPartitioner partitioner;
   PatternCache patterns;
@@ -79,6 +82,7 @@ struct Services {
   CommandMonitor monitor;
   BufferBudget buffer_budget;
   ConnectionLimiter connection_limiter;
+  RequestBacklog request_backlog{runtime};
 
   Lifecycle lifecycle = Lifecycle::serving;
   // The counter of topologyVersion.

@@ -45,6 +45,7 @@ class Client::Connection final : StreamHandler {
                             ? WorkClass::control
                             : std::max(call.method.work_class, get_work_class(runtime_));
     header.allowed_delay = runtime_.get_pacer().get_allowed_delay();
+    if (version_ >= first_admission_version) header.admission = call.admission;
     ASSIGN_OR_RETURN(const OutgoingFrame frame, OutgoingFrame::create(header, &request));
     const bool is_urgent = FrameWriter::is_urgent(frame, header.work_class);
     if ((is_urgent ? stream_->get_unsent_bytes() : writer_->get_owned_bytes()) > max_unsent_bytes) {
@@ -163,9 +164,11 @@ class Client::Connection final : StreamHandler {
 
   void handle_answer(const Frame& frame) {
     runtime_.get_hybrid_clock().observe_time(frame.header.time);
-    if (frame.header.method_id != 0) runtime_.get_pacer().record_busy_reply();
+    const ServerLoad load = ServerLoad::decode_field(frame.header.method_id);
+    if (load.is_busy) runtime_.get_pacer().record_busy_reply();
     PendingCall* call = find_call(frame.header.call_id);
     if (call == nullptr) return;
+    call->admitted_percent = load.admitted_percent;
     if (frame.header.kind == FrameKind::error)
       return finish_call(*call, parse_error_body(frame.body));
     finish_call(*call,

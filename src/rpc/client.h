@@ -8,6 +8,7 @@
 #include <type_traits>
 
 #include "base/result.h"
+#include "rpc/admission.h"
 #include "rpc/method.h"
 #include "runtime/condition.h"
 
@@ -55,6 +56,10 @@ class Client {
     // Set it before start_call if the request stays unchanged until this call finishes or is
     // destroyed. Its large fields are then copied only as they are sent.
     bool may_borrow_request = false;
+    // Set it before start_call.
+    Admission admission;
+    // As the server stated it in its answer. Zero without one.
+    std::uint8_t admitted_percent = 0;
     bool is_request_borrowed = false;
     bool is_finished = false;
     Status status;

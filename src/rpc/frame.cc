@@ -18,6 +18,8 @@ using google::protobuf::io::CodedOutputStream;
 
 constexpr std::size_t request_header_bytes = frame_header_bytes + 8;
 constexpr Duration delay_unit = 100us;
+// In the admission byte, whose other bits are Admission::percent.
+constexpr std::uint8_t refusable_flag = 0x80;
 constexpr std::uint32_t no_timeout = std::numeric_limits<std::uint32_t>::max();
 
 // The tag and the length that precede the bytes of a field.
@@ -111,7 +113,10 @@ Status parse_request_header(Frame& frame) {
   }
   const auto timeout_ms = load_little_endian<std::uint32_t>(fields);
   if (timeout_ms != no_timeout) frame.header.timeout = 1ms * timeout_ms;
-  frame.header.version = load_little_endian<std::uint16_t>(fields + 4);
+  frame.header.version = load_little_endian<std::uint8_t>(fields + 4);
+  const auto admission = load_little_endian<std::uint8_t>(fields + 5);
+  frame.header.admission = {std::min<std::uint8_t>(admission % refusable_flag, all_percent),
+                            admission > refusable_flag};
   frame.header.work_class = load_little_endian<WorkClass>(fields + 6);
   frame.header.allowed_delay = delay_unit * load_little_endian<std::uint8_t>(fields + 7);
   frame.body.remove_prefix(extension_bytes);
@@ -119,6 +124,15 @@ Status parse_request_header(Frame& frame) {
 }
 
 }  // namespace
+
+ServerLoad ServerLoad::decode_field(std::uint16_t field) {
+  const int shed_percent = std::min(field >> 8U, all_percent - 1);
+  return {(field & 1U) != 0, static_cast<std::uint8_t>(all_percent - shed_percent)};
+}
+
+std::uint16_t ServerLoad::encode_field() const {
+  return (all_percent - admitted_percent) * 256 + (is_busy ? 1 : 0);
+}
 
 std::size_t Frame::get_size() const { return get_header_size(header.kind) + body.size(); }
 
@@ -150,7 +164,10 @@ void append_frame_header(std::string& output, const FrameHeader& header, std::si
   store_little_endian(&bytes[8], header.call_id);
   store_little_endian(&bytes[16], header.time);
   store_little_endian(&bytes[24], encode_timeout(header.timeout));
-  store_little_endian(&bytes[28], header.version);
+  store_little_endian(&bytes[28], static_cast<std::uint8_t>(header.version));
+  store_little_endian(
+      &bytes[29], static_cast<std::uint8_t>(header.admission.percent +
+                                            (header.admission.is_refusable ? refusable_flag : 0)));
   store_little_endian(&bytes[30], header.work_class);
   store_little_endian(&bytes[31], static_cast<std::uint8_t>(header.allowed_delay / delay_unit));
   output.append(bytes.data(), header_bytes);

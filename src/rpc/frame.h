@@ -11,6 +11,7 @@
 
 #include "base/hybrid_clock.h"
 #include "base/result.h"
+#include "rpc/admission.h"
 #include "rpc/frame.pb.h"
 #include "rpc/shared_reply.h"
 #include "runtime/work_class.h"
@@ -18,16 +19,18 @@
 namespace waybill::rpc {
 
 // Layout, little-endian: size of the rest (4 bytes), kind (2), method (2), call (8), hybrid time
-// (8). A request continues with: timeout in milliseconds (4), version (2), class (1), allowed delay
-// in units of 100 us (1).
+// (8). A request continues with: timeout in milliseconds (4), version (1), admission (1), class
+// (1), allowed delay in units of 100 us (1).
 inline constexpr std::size_t frame_header_bytes = 24;
+// In earlier protocol versions, a request's admission and ServerLoad::admitted_percent are absent.
+inline constexpr std::uint16_t first_admission_version = 4;
 
 enum class FrameKind : std::uint16_t {
   hello = 1,       // Client; the body is a Hello.
   request = 2,     // Client.
   ping = 3,        // Client; no body. Every call up to this one has been sent.
-  reply = 4,       // Server. The method field is 1 if its Pacer finds it busy.
-  error = 5,       // Server; the body is an ErrorBody.
+  reply = 4,       // Server. The method field is a ServerLoad.
+  error = 5,       // Server; the body is an ErrorBody. The method field is a ServerLoad.
   refusal = 6,     // Server; the body is an ErrorBody. No request on the connection was executed.
   pong = 7,        // Server; the call is the ping's, and the body is a Pong.
   acceptance = 8,  // Server; the body is an Acceptance.
@@ -55,6 +58,18 @@ struct FrameHeader {
   WorkClass work_class = WorkClass::point;
   // See Pacer::get_allowed_delay.
   Duration allowed_delay{};
+  Admission admission;
+};
+
+// What a server states in each answer.
+struct ServerLoad {
+  static ServerLoad decode_field(std::uint16_t field);
+  std::uint16_t encode_field() const;
+
+  // See Pacer::is_busy.
+  bool is_busy = false;
+  // See AdmissionController.
+  std::uint8_t admitted_percent = all_percent;
 };
 
 struct Frame {

@@ -68,7 +68,7 @@ struct VersionRange {
   bool contains(std::uint32_t version) const { return version >= oldest && version <= newest; }
 };
 // `oldest` never exceeds the previous release's `newest`. Release 0.2.0 has version 3.
-inline constexpr VersionRange supported_versions{3, 3};
+inline constexpr VersionRange supported_versions{3, 4};
 
 // The part of an Identity that a member learns while it runs.
 struct ClusterState {

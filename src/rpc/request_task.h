@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/scoped_count.h"
+#include "rpc/admission.h"
 #include "rpc/method.h"
 #include "runtime/scheduler.h"
 #include "runtime/task.h"
@@ -42,6 +43,7 @@ struct RequestTask : ListHook<> {
   std::uint64_t call_id = 0;
   TaskContext context;
   Cancellation cancellation = Cancellation::before_start;
+  Admission admission;
   MonotonicTime arrival_time;
   // Its memory while it is queued.
   std::size_t byte_count = 0;

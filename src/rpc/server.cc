@@ -40,6 +40,17 @@ class Server::RequestList : public IntrusiveList<RequestTask> {
     const auto found = std::ranges::find(*this, call_id, &RequestTask::call_id);
     return found == end() ? nullptr : &*found;
   }
+  // A queue is ordered by call_id. Callers give up on their oldest calls, which are near its front.
+  void insert_queued_request(RequestTask& request) {
+    auto position = end();
+    while (position != begin() && std::prev(position)->call_id > request.call_id) --position;
+    insert(position, request);
+  }
+  RequestTask* find_queued_request(std::uint64_t call_id) {
+    const auto found = std::ranges::find_if(
+        *this, [call_id](const RequestTask& request) { return request.call_id >= call_id; });
+    return found == end() || found->call_id != call_id ? nullptr : &*found;
+  }
 };
 
 class Server::Connection final : StreamHandler {
@@ -55,11 +66,18 @@ class Server::Connection final : StreamHandler {
     stream_->set_handler(*this);
   }
 
+  ~Connection() {
+    for (const WorkClass work_class : work_classes) {
+      server_.queued_counts_[work_class] -= queues_[work_class].requests.size();
+    }
+  }
+
   bool has_hello() const { return hello_.has_value(); }
   // Returns null unless the caller has sent data after `since`.
   const Hello* find_active_hello(MonotonicTime since) const {
     return hello_ && input_time_ > since ? &hello_->hello : nullptr;
   }
+  MonotonicTime get_admission_time() const { return admission_time_; }
 
   void send_reply(Caller caller, const google::protobuf::MessageLite& reply,
                   std::span<const SharedField> shared_fields) {
@@ -124,7 +142,11 @@ class Server::Connection final : StreamHandler {
   Status send_answer(FrameKind kind, Caller caller, const google::protobuf::MessageLite& body,
                      std::span<const SharedField> shared_fields) {
     FrameHeader header = make_header(kind, caller.call_id);
-    header.method_id = runtime_.get_pacer().is_busy() ? 1 : 0;
+    ServerLoad load{runtime_.get_pacer().is_busy()};
+    if (hello_->version >= first_admission_version) {
+      load.admitted_percent = server_.admission_.get_admitted_percent();
+    }
+    header.method_id = load.encode_field();
     ASSIGN_OR_RETURN(const OutgoingFrame frame,
                      OutgoingFrame::create(header, &body, shared_fields));
     update_drain_time();
@@ -208,6 +230,13 @@ class Server::Connection final : StreamHandler {
                         queue.byte_count, get_class_name(caller.work_class),
                         server_.identity_.member_name);
     }
+    const Admission admission =
+        caller.work_class == WorkClass::point ? header.admission : Admission();
+    const MonotonicTime now = runtime_.get_scheduler().get_recent_time();
+    if (admission.percent > 0) admission_time_ = now;
+    if (admission.percent > 0 && !server_.admission_.admit_request(admission, now)) {
+      return server_.shed_request();
+    }
     std::optional<Task<>> task;
     if (is_large) {
       task = serve_large_request(server_, *registration, caller, std::move(*assembled));
@@ -220,7 +249,8 @@ class Server::Connection final : StreamHandler {
     RequestTask& request = RequestTask::create(*std::move(task)).request;
     request.call_id = header.call_id;
     request.cancellation = registration->method.cancellation;
-    request.arrival_time = runtime_.get_scheduler().get_recent_time();
+    request.admission = admission;
+    request.arrival_time = now;
     request.byte_count = frame.body.size() + request_overhead_bytes;
     request.context = {caller.work_class, true, ++server_.last_request_id_,
                        header.timeout ? request.arrival_time + *header.timeout : no_deadline};
@@ -228,7 +258,8 @@ class Server::Connection final : StreamHandler {
         caller.work_class != WorkClass::maintenance) {
       request.large_request_charge.emplace(server_.large_request_bytes_, request.byte_count);
     }
-    queue.requests.push_back(request);
+    queue.requests.insert_queued_request(request);
+    ++server_.queued_counts_[caller.work_class];
     queue.byte_count += request.byte_count;
     return {};
   }
@@ -252,10 +283,15 @@ class Server::Connection final : StreamHandler {
                (work_class == WorkClass::point ? 2 * max_body_bytes : max_unsent_bytes);
   }
 
-  void start_first_request(Queue& queue) {
-    RequestTask& request = queue.requests.front();
+  void dequeue_request(Queue& queue, RequestTask& request) {
     request.unlink();
     queue.byte_count -= request.byte_count;
+    --server_.queued_counts_[request.context.work_class];
+  }
+
+  void start_first_request(Queue& queue) {
+    RequestTask& request = queue.requests.front();
+    dequeue_request(queue, request);
     Scheduler& scheduler = runtime_.get_scheduler();
     const MonotonicTime now = scheduler.get_recent_time();
     scheduler.record_request_delay(request.context.work_class, now - request.arrival_time);
@@ -264,10 +300,18 @@ class Server::Connection final : StreamHandler {
       status =
           make_error(ErrorCode::timeout, "the request expired after {} ms in the queue of {}",
                      to_milliseconds(now - request.arrival_time), server_.identity_.member_name);
+    } else if (request.admission.is_refusable &&
+               server_.admission_.is_overdue(now - request.arrival_time)) {
+      status = server_.shed_request();
     }
     if (!status.ok()) {
       send_error({id_, request.call_id, WorkClass::point}, status.error());
       return request.get_handle().destroy();
+    }
+    if (request.context.work_class == WorkClass::point) {
+      // If this request has not waited, others wait only for their own connection's output.
+      server_.admission_.record_start(
+          request.admission, queue.has_task ? server_.queued_counts_[WorkClass::point] : 0, now);
     }
     (request.cancellation == Cancellation::at_any_time ? cancellable_requests_
                                                        : *server_.uncancellable_requests_)
@@ -307,12 +351,14 @@ class Server::Connection final : StreamHandler {
   }
 
   void cancel_request(std::uint64_t call_id) {
-    RequestTask* request = cancellable_requests_.find_request(call_id);
+    RequestTask* request = nullptr;
     for (Queue& queue : queues_) {
-      if (request != nullptr) break;
-      request = queue.requests.find_request(call_id);
-      if (request != nullptr) queue.byte_count -= request->byte_count;
+      request = queue.requests.find_queued_request(call_id);
+      if (request == nullptr) continue;
+      dequeue_request(queue, *request);
+      break;
     }
+    if (request == nullptr) request = cancellable_requests_.find_request(call_id);
     if (request == nullptr) {
       writer_.withdraw_frame(call_id);
       drained_.notify_all();
@@ -460,6 +506,8 @@ class Server::Connection final : StreamHandler {
   MonotonicTime urgent_reply_time_;
   MonotonicTime maintenance_reply_time_ = MonotonicTime::min();
   MonotonicTime fragment_time_;
+  // When a request with Admission::percent last arrived.
+  MonotonicTime admission_time_ = MonotonicTime::min();
   MonotonicTime forced_credit_time_ = MonotonicTime::min();
   bool carries_only_control_ = true;
   FrameWriter writer_;
@@ -472,6 +520,8 @@ class Server::Connection final : StreamHandler {
 Server::Server(Runtime& runtime, Identity identity)
     : runtime_(runtime),
       identity_(std::move(identity)),
+      shed_count_(runtime.get_metrics().get_counter(
+          "waybill_shed_requests_total", "Routers' requests refused before they started")),
       uncancellable_requests_(std::make_unique<RequestList>()) {}
 
 Server::~Server() { stop(); }
@@ -558,6 +608,12 @@ std::size_t Server::count_unsent_maintenance_bytes(MonotonicTime since) const {
   return byte_count;
 }
 
+std::size_t Server::count_callers(MonotonicTime since) const {
+  return std::ranges::count_if(connections_, [since](const auto& entry) {
+    return entry.second->get_admission_time() > since;
+  });
+}
+
 // The request's own size does not count, so that smaller ones cannot starve it.
 bool Server::has_large_request_capacity() const {
   const MonotonicTime now = runtime_.get_scheduler().get_recent_time();
@@ -566,6 +622,12 @@ bool Server::has_large_request_capacity() const {
     byte_count += connection->count_arriving_bytes(now);
   }
   return byte_count < max_large_request_bytes;
+}
+
+Error Server::shed_request() {
+  shed_count_.increment();
+  WAYBILL_PROBE(runtime_, "server_shed_request");
+  return {ErrorCode::overloaded, "the request was shed", false, std::string(shed_detail)};
 }
 
 void Server::add_registration(Registration registration) {

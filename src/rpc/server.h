@@ -11,6 +11,7 @@
 #include <type_traits>
 
 #include "base/result.h"
+#include "rpc/admission_controller.h"
 #include "rpc/method.h"
 #include "rpc/reverse_streams.h"
 #include "rpc/shared_reply.h"
@@ -25,6 +26,10 @@ namespace waybill::rpc {
 // TaskContext with the call's class and deadline. Handlers bound their own concurrency and waiting
 // time. A request of several fragments is refused with overloaded while such requests, arriving,
 // queued or running, exceed max_large_request_bytes.
+//
+// While point requests arrive faster than they start, an AdmissionController computes the share
+// that can be served. Every answer states it, and refusable requests beyond it are refused
+// unparsed.
 //
 // Running handlers refer to their owners, so call stop() before destroying those.
 class Server {
@@ -80,11 +85,17 @@ class Server {
   // maintenance after `since`.
   std::size_t count_unsent_maintenance_bytes(MonotonicTime since) const;
 
+  // The connections on which a request with Admission::percent has arrived after `since`.
+  std::size_t count_callers(MonotonicTime since) const;
+
   // When a fragment of a large request last arrived on any connection.
   MonotonicTime get_fragment_time() const { return fragment_time_; }
 
   // The connected callers of an earlier release that have sent data after `since`.
   std::set<std::string> list_outdated_callers(MonotonicTime since) const;
+
+  // Of the queue of point requests.
+  const AdmissionController& get_admission() const { return admission_; }
 
   const Identity& get_identity() const { return identity_; }
   // Makes the server refuse, with wrong_peer, callers whose Peer::set_id names another set.
@@ -124,6 +135,7 @@ class Server {
   bool has_unused_offer(const Peer& caller) const;
   void add_registration(Registration registration);
   bool has_large_request_capacity() const;
+  Error shed_request();
   void send_reply(Caller caller, const google::protobuf::MessageLite& reply,
                   std::span<const SharedField> shared_fields);
   void send_error(Caller caller, const Error& error);
@@ -134,6 +146,10 @@ class Server {
   std::map<std::uint16_t, Registration> registrations_;
   // Of the large requests that are queued or running.
   std::size_t large_request_bytes_ = 0;
+  // Of all connections.
+  PerWorkClass<std::size_t> queued_counts_{};
+  AdmissionController admission_;
+  Counter& shed_count_;
   MonotonicTime fragment_time_ = MonotonicTime::min();
   std::map<std::uint64_t, std::unique_ptr<Connection>> connections_;
   std::uint64_t last_connection_id_ = 0;

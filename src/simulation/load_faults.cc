@@ -31,6 +31,8 @@ LoadFaults::LoadFaults(Cluster& cluster, Recorder& recorder, LoadGenerator& gene
                        {"slow_donor_link", 2, &LoadFaults::slow_primary_link_during_move},
                        {"slow_disks", 2, &LoadFaults::slow_disks},
                        {"slow_processors", 2, &LoadFaults::slow_processors},
+                       {"overloaded_shard", 2, &LoadFaults::overload_shard},
+                       {"overloaded_machine", 1, &LoadFaults::slow_primary_machine},
                        {"killed_primary", 1, &LoadFaults::kill_primary},
                        {"paused_primary", 1, &LoadFaults::pause_primary},
                        {"isolated_primary", 1, &LoadFaults::isolate_primary},
@@ -54,6 +56,12 @@ LoadFaults::LoadFaults(Cluster& cluster, Recorder& recorder, LoadGenerator& gene
   // the resources that are sized for it unrealistically slow.
   source.draw_value("request_interval", request_interval_, {4ms, 25ms});
   if (get_fault_name().starts_with("slow_")) request_interval_ = 4ms;
+  source.draw_value("load_factor", load_factor_, {1.5, 3.0});
+  // Admission control ignores a queue of a few requests.
+  if (get_fault_name().starts_with("overloaded_")) {
+    request_interval_ = 1ms;
+    fault_duration_ = get_fault_name() == "overloaded_machine" ? 8s : 5s;
+  }
 }
 
 Task<StallLimits> LoadFaults::inject_fault() {
@@ -146,6 +154,32 @@ Task<StallLimits> LoadFaults::slow_processors() {
                            for (Process* member : members_) member->get_host().cpu_speed = speed;
                          },
                          1);
+}
+
+Task<StallLimits> LoadFaults::overload_shard() {
+  co_await overload_members(members_, load_factor_);
+  co_return StallLimits{.normal_latency = 250ms,
+                        .max_other_shard_stall = 0s,
+                        .drain_time = 600ms,
+                        .allows_election = false,
+                        .allows_failure = true,
+                        .min_served_share = 0.85 / load_factor_};
+}
+
+Task<StallLimits> LoadFaults::slow_primary_machine() {
+  co_await overload_members({primary_}, load_factor_);
+  co_return StallLimits{
+      .max_other_shard_stall = 0s, .allows_failure = true, .min_served_share = 0.99};
+}
+
+Task<> LoadFaults::overload_members(std::vector<Process*> members, double load_factor) {
+  const Duration initial_cost = primary_->get_host().total_data_cost;
+  co_await sleep_for(runtime_, measurement_duration);
+  const double demand = to_seconds(primary_->get_host().total_data_cost - initial_cost) /
+                        to_seconds(measurement_duration);
+  for (Process* member : members) member->get_host().cpu_speed = demand / load_factor;
+  co_await wait_for_fault_duration();
+  for (Process* member : members) member->get_host().cpu_speed = 1;
 }
 
 Task<StallLimits> LoadFaults::reduce_capacity(std::function<double()> read_usage,

@@ -21,6 +21,9 @@ struct StallLimits {
   bool allows_election = true;
   // Whether a request may fail after its retry.
   bool allows_failure = false;
+  // The least share of the requests of the fault's last two seconds that shard 0 must serve within
+  // normal_latency. Unless it is zero, max_other_shard_stall applies only from then on.
+  double min_served_share = 0;
 };
 
 // One slow or half-broken machine, or one resource that is briefly too small for the load.
@@ -51,6 +54,10 @@ class LoadFaults {
   Task<> run_move();
   Task<StallLimits> slow_disks();
   Task<StallLimits> slow_processors();
+  Task<StallLimits> overload_shard();
+  Task<StallLimits> slow_primary_machine();
+  // Gives `members` the CPU speed at which the load is `load_factor` times their capacity.
+  Task<> overload_members(std::vector<Process*> members, double load_factor);
   // Measures the demand, which `read_usage` accumulates, and sizes the resource for the drawn
   // utilization. Then it reduces the capacity for a while.
   Task<StallLimits> reduce_capacity(std::function<double()> read_usage, CapacitySetter set_capacity,
@@ -87,6 +94,7 @@ class LoadFaults {
   Duration fault_duration_{};
   double utilization_ = 0;
   double capacity_fraction_ = 0;
+  double load_factor_ = 0;
   Duration request_interval_{};
   Duration start_time_{};
   // Of shard 0, before the fault.

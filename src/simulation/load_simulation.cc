@@ -10,6 +10,7 @@ constexpr Duration warm_up_duration = 1s;
 // The recovery may take this long beyond 1.5 times the drain time.
 constexpr Duration recovery_allowance = 1s;
 constexpr Duration observation_duration = 1500ms;
+constexpr Duration goodput_duration = 2s;
 constexpr simulated_runtime::CpuCosts cpu_costs = {
     .per_resumption = 1us, .per_clock_reading = 30ns, .per_kibibyte = 500ns};
 
@@ -74,7 +75,11 @@ Duration LoadSimulation::run_load() {
   generator_.stop();
   if (world_.get_log_level() != LogLevel::off) print_timeline();
 
-  const std::pair fault_interval(faults_.get_start_time(), recovery_time);
+  std::pair fault_interval(faults_.get_start_time(), recovery_time);
+  if (limits.min_served_share > 0) {
+    fault_interval.first = fault_end_time - goodput_duration;
+    check_goodput(limits, {fault_interval.first, fault_end_time});
+  }
   // The last requests had no time to finish.
   const std::pair final_interval(recovery_time, world_.get_time() - limits.normal_latency);
   for (std::size_t index = 0; index < LoadGenerator::shard_count; ++index) {
@@ -110,6 +115,27 @@ void LoadSimulation::check_stall(const char* checker, std::size_t shard_index,
           faults_.get_fault_name(), shard_index, to_milliseconds(normal_latency),
           to_milliseconds(stall), to_seconds(start_time), to_seconds(end_time),
           to_milliseconds(*max_stall), generator_.get_last_failure()));
+}
+
+void LoadSimulation::check_goodput(const StallLimits& limits,
+                                   std::pair<Duration, Duration> interval) {
+  int request_count = 0;
+  int served_count = 0;
+  for (const checker::RequestTiming& timing : generator_.get_timings(0)) {
+    if (timing.arrival_time < interval.first || timing.arrival_time >= interval.second) continue;
+    ++request_count;
+    if (timing.has_succeeded && timing.end_time - timing.arrival_time <= limits.normal_latency) {
+      ++served_count;
+    }
+  }
+  WAYBILL_LOG(cluster_.get_client_runtime(), warning, "goodput_measured",
+              "served_count={} request_count={}", served_count, request_count);
+  if (served_count >= limits.min_served_share * request_count) return;
+  recorder_.add_violation(
+      "goodput_under_overload",
+      fmt::format("{}: shard0 served {} of {} requests within {} ms, expected a share of {:.2f}",
+                  faults_.get_fault_name(), served_count, request_count,
+                  to_milliseconds(limits.normal_latency), limits.min_served_share));
 }
 
 void LoadSimulation::check_no_election(std::uint64_t term_sum, const char* occasion) {

@@ -22,6 +22,7 @@ class LoadSimulation {
   Duration run_load();
   void check_stall(const char* checker, std::size_t shard_index, Duration normal_latency,
                    std::pair<Duration, Duration> interval, std::optional<Duration> max_stall);
+  void check_goodput(const StallLimits& limits, std::pair<Duration, Duration> interval);
   void check_no_election(std::uint64_t term_sum, const char* occasion);
   std::uint64_t sum_terms();
   void print_timeline() const;

@@ -11,6 +11,7 @@ namespace {
 // In election timeouts: how long no request may reach a primary of which routers complain, until
 // its stall is unlimited.
 constexpr int max_request_silence_factor = 4;
+constexpr Duration::rep max_counted_caller_count = 20;
 
 }  // namespace
 
@@ -221,7 +222,8 @@ Duration Core::get_stall() const {
   const Primary* primary = find_primary_role();
   if (primary == nullptr) return stall;
   // The absence of requests confirms a complaint. While others arrive, its client may have lost
-  // only a few packets, and gets the time for a further retransmission.
+  // only a few packets, and gets the time for a further retransmission. The more callers an
+  // election would disturb, the longer it gets.
   const Duration timeout = configuration_.election_timeout;
   for (const FollowerProgress& follower : primary->followers) {
     const Duration cut = follower.client_cut - follower.round_trip;
@@ -233,7 +235,9 @@ Duration Core::get_stall() const {
         return Duration::max();
       }
       const bool is_confirmed = request_silence >= timeout;
-      stall = std::max(stall, is_confirmed ? cut + timeout : cut - timeout / 2);
+      const Duration allowance =
+          timeout / 2 * std::clamp<Duration::rep>(local_.caller_count, 1, max_counted_caller_count);
+      stall = std::max(stall, is_confirmed ? cut + timeout : cut - allowance);
     }
   }
   return stall;

@@ -121,6 +121,10 @@ TEST_F(CoreTest, ShortComplaintReplacesOnlyAPrimaryWithoutRequests) {
   EXPECT_FALSE(is_replaced(290ms, timeout / 2));
   EXPECT_TRUE(is_replaced(300ms, timeout / 2));
   EXPECT_TRUE(is_replaced(1ms, timeout));
+  local_.caller_count = 200;
+  EXPECT_FALSE(is_replaced(2000ms, timeout / 2));
+  EXPECT_TRUE(is_replaced(2200ms, timeout / 2));
+  EXPECT_TRUE(is_replaced(1ms, timeout));
   // A follower repeats its last complaint, which a later request has refuted.
   local_.now += timeout;
   EXPECT_FALSE(is_replaced(1ms, timeout));

@@ -79,6 +79,8 @@ struct LocalState {
   std::optional<std::uint64_t> log_limit_bytes;
   // Leadership::get_request_time, or when a fragment of a large request has arrived since.
   MonotonicTime request_time;
+  // The callers whose requests still arrive. Counted only while a follower reports a complaint.
+  std::size_t caller_count = 0;
 };
 
 // A confirmed primary had committed no more than `commit_index` at some time after `request_time`,

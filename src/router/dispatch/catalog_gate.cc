@@ -6,12 +6,12 @@ namespace waybill::router {
 
 CatalogGate::CatalogGate(Runtime& runtime, const Options& options,
                          replication::ReplicaSetClient& config_client, ShardDirectory& shards,
-                         std::function<void()> handle_probe_demand)
+                         std::function<void()> handle_check_demand)
     : runtime_(runtime),
       options_(options),
       config_client_(config_client),
       shards_(shards),
-      handle_probe_demand_(std::move(handle_probe_demand)) {}
+      handle_check_demand_(std::move(handle_check_demand)) {}
 
 std::shared_ptr<CatalogGate::Queue> CatalogGate::join_queue(Key key) {
   std::weak_ptr<Queue>& slot = queues_[key];
@@ -32,18 +32,20 @@ std::int64_t CatalogGate::count_excess_commands(const Queue& queue) const {
 Task<> CatalogGate::watch_queue(Queue& queue) {
   const Duration interval = options_.get_stall_check_interval();
   co_await sleep_for(runtime_, interval);
-  // The StallDetector probes every shard for which a permit is held.
-  std::map<ShardId, ShardGate::Permit> permits;
+  // The HealthMonitor checks every shard for which a permit is held.
+  std::map<ShardId, ShardHealth::Permit> permits;
   const replication::Empty request;
   while (true) {
     bool has_stalled_shard = false;
     for (auto& [shard, state] : shards_.get_shards()) {
-      ShardGate& gate = state.get_gate(RequestKind::write);
-      ShardGate::Permit& permit = permits[shard];
-      if (!permit) permit = gate.acquire_permit(runtime_.get_monotonic_time(), /*is_retry=*/false);
-      has_stalled_shard |= gate.is_stalled();
+      ShardHealth::Permit& permit = permits[shard];
+      if (!permit) {
+        permit = state.health.acquire_permit(RequestKind::write, runtime_.get_monotonic_time(),
+                                             /*is_retry=*/false);
+      }
+      has_stalled_shard |= state.health.is_stalled(RequestKind::write);
     }
-    handle_probe_demand_();
+    handle_check_demand_();
     const MonotonicTime next_time = runtime_.get_deadline_after(interval);
     const bool is_blocked =
         has_stalled_shard || !(co_await config_client_.call_primary_idempotent(

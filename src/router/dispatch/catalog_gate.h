@@ -18,17 +18,17 @@ enum class CatalogWait : std::uint8_t {
   creation,
 };
 
-// Limits the commands that wait for the config service, as a ShardGate limits those for a shard.
+// Limits the commands that wait for the config service, as a ShardHealth limits those for a shard.
 //
 // A drop or a creation ends only when all of its shards have answered. So commands are refused only
 // while more than max_stalled_command_count have the same wait for one collection, and some shard
 // is stalled or the config service has no primary. An operation that is merely long refuses none.
 class CatalogGate {
  public:
-  // `handle_probe_demand` makes the StallDetector check the shards' gates.
+  // `handle_check_demand` makes the HealthMonitor assess the shards.
   CatalogGate(Runtime& runtime, const Options& options,
               replication::ReplicaSetClient& config_client, ShardDirectory& shards,
-              std::function<void()> handle_probe_demand);
+              std::function<void()> handle_check_demand);
 
   // Returns the result of `task`, or nullopt if the command is refused before or during it.
   template <typename T>
@@ -71,7 +71,7 @@ class CatalogGate {
   const Options& options_;
   replication::ReplicaSetClient& config_client_;
   ShardDirectory& shards_;
-  std::function<void()> handle_probe_demand_;
+  std::function<void()> handle_check_demand_;
   std::map<Key, std::weak_ptr<Queue>> queues_;
 };
 

@@ -1,6 +1,7 @@
 #include "router/dispatch/dispatcher.h"
 
 #include "router/auth/auth.h"
+#include "router/commands/command_table.h"
 #include "runtime/clock_verification.h"
 
 namespace waybill::router {
@@ -26,6 +27,13 @@ void set_router_time(const Context& context, messages::RequestHeader& header) {
   } else if (runtime.get_agreed_clock().is_confirmed()) {
     header.set_router_clock(Header::CLOCK_CONFIRMED);
   }
+}
+
+// True for a new read or write of documents.
+bool is_subject_to_admission(const Context& context) {
+  const security::Privilege privilege = context.command->privilege;
+  return privilege == security::Privilege::read || privilege == security::Privilege::write ||
+         context.command->name == "aggregate";
 }
 
 // Fails if the command's $$NOW differs from the agreed time.
@@ -158,15 +166,50 @@ void Dispatcher::fill_header(const routing::RoutingTable& table, ShardId shard,
 
 bool Dispatcher::is_answer(const Error& error) { return get_significance(error) > 0; }
 
-bool Dispatcher::is_driver_retryable(const ShardGate& gate) const {
+bool Dispatcher::is_driver_retryable(RequestKind kind) const {
   const Request& request = context_.request;
-  return gate.get_kind() == RequestKind::write ? request.transaction_number.has_value()
-                                               : request.name != "getMore";
+  return kind == RequestKind::write ? request.transaction_number.has_value()
+                                    : request.name != "getMore";
 }
 
 bool Dispatcher::is_shard_failing(ShardId shard, const ReadSettings& settings) const {
   ShardState* state = context_.services.shards.find_shard(shard);
-  return state != nullptr && state->get_gate(get_read_kind(settings)).is_failing();
+  return state != nullptr && state->health.is_failing(get_read_kind(settings));
+}
+
+void Dispatcher::announce_read(ShardId shard, const ReadSettings& settings) {
+  CommandAdmission& admission = context_.admission;
+  const ShardState* state = context_.services.shards.find_shard(shard);
+  if (state == nullptr || admission.call_count > 0) return;
+  admission.percent =
+      std::min(admission.percent, state->client->get_admitted_percent(get_read_kind(settings)));
+}
+
+bool Dispatcher::is_shedding(ShardId shard) const {
+  const ShardState* state = context_.services.shards.find_shard(shard);
+  return state != nullptr &&
+         state->client->get_admitted_percent(RequestKind::write) < rpc::all_percent;
+}
+
+rpc::Admission Dispatcher::admit_call(const ShardState& state, RequestKind kind) {
+  if (!is_subject_to_admission(context_)) return {};
+  CommandAdmission& admission = context_.admission;
+  if (admission.call_count++ > 0) return {admission.percent};
+  Runtime& runtime = context_.services.runtime;
+  // A request that has only exceeded its quantum may have been preempted.
+  const TaskContext& task = runtime.get_scheduler().get_context();
+  admission.is_bulk |=
+      !context_.expects_reply || (task.work_class != WorkClass::point && !task.is_request);
+  admission.percent = std::min(admission.percent, state.client->get_admitted_percent(kind));
+  if (admission.percent < rpc::all_percent) {
+    const bool is_excess = runtime.generate_random_below(rpc::all_percent) >= admission.percent;
+    admission.is_shed = is_excess && !admission.is_bulk;
+    if (admission.is_bulk && is_excess) set_work_class(runtime, WorkClass::bulk);
+    if (!admission.is_bulk && task.is_request)
+      runtime.get_scheduler().set_context({.is_request = true});
+  }
+  admission.is_shed |= admission.is_router_excess && !admission.is_bulk;
+  return {admission.percent, !admission.is_bulk};
 }
 
 bool Dispatcher::is_refusable_by_catalog() const {
@@ -185,57 +228,81 @@ Error Dispatcher::make_catalog_refusal() {
                     collection_name_, services.options.max_stalled_command_count);
 }
 
-Result<Dispatcher::Wait> Dispatcher::enter_gate(ShardId shard, ShardGate& gate) {
+Result<Dispatcher::Wait> Dispatcher::begin_wait(ShardId shard, ShardHealth& health,
+                                                RequestKind kind) {
+  if (context_.admission.is_shed) return make_shed_error(shard, health);
   Services& services = context_.services;
-  Wait wait{&gate};
-  const auto retained = std::ranges::find(retained_waits_, &gate, &Wait::gate);
+  Wait wait{&health, kind};
+  const auto retained = std::ranges::find_if(retained_waits_, [&](const Wait& other) {
+    return other.health == &health && other.kind == kind;
+  });
   const bool is_retry = retained != retained_waits_.end();
   if (is_retry) {
     wait.overdue_permit = std::move(retained->overdue_permit);
     retained_waits_.erase(retained);
   }
-  const bool is_full =
-      gate.is_full() || (is_retry && !wait.overdue_permit && gate.is_full_for_retries());
+  const bool is_full = health.is_full(kind) ||
+                       (is_retry && !wait.overdue_permit && health.is_full_for_retries(kind));
   const bool is_refused = is_full && services.shards.has_unaffected_traffic(shard);
   // A write that the driver cannot retry is refused only before it has sent anything.
-  const bool is_unstarted_write = gate.get_kind() == RequestKind::write && is_unstarted();
-  if (is_driver_retryable(gate) ? is_refused || services.stalls.is_isolated()
+  const bool is_unstarted_write = kind == RequestKind::write && is_unstarted();
+  if (is_driver_retryable(kind) ? is_refused || services.health_monitor.is_isolated()
                                 : is_refused && is_unstarted_write) {
-    gate.record_call(attempt_start_time_, attempt_start_time_, /*is_answered=*/false);
+    health.record_call(kind, attempt_start_time_, attempt_start_time_, /*is_answered=*/false);
     return make_refusal(shard, /*outcome_unknown=*/false);
   }
-  wait.permit = gate.acquire_permit(attempt_start_time_, is_retry);
-  services.stalls.record_waiting_command();
+  wait.permit = health.acquire_permit(kind, attempt_start_time_, is_retry);
+  services.health_monitor.record_waiting_command();
   return wait;
 }
 
-void Dispatcher::leave_gate(ShardId shard, Wait wait, const Error* error) {
+void Dispatcher::end_wait(ShardId shard, Wait wait, Error* error) {
   const bool is_answered = error == nullptr || is_answer(*error);
   Services& services = context_.services;
   const MonotonicTime now = services.runtime.get_monotonic_time();
-  ShardGate& gate = *wait.gate;
-  gate.record_call(attempt_start_time_, now, is_answered);
+  ShardHealth& health = *wait.health;
+  health.record_call(wait.kind, attempt_start_time_, now, is_answered);
   context_.profile.record_call(shard, attempt_start_time_, now);
   if (is_answered) {
     has_answer_ |= error == nullptr || !is_internal_code(error->code) || error->outcome_unknown;
-    services.stalls.record_answer(now);
+    services.health_monitor.record_answer(now);
     return;
+  }
+  // A command that has made other calls has started, and repeats this one.
+  if (rpc::is_shed(*error) && context_.admission.call_count == 1) {
+    *error = make_shed_error(shard, health);
   }
   unanswered_time_ = now;
   if (is_refused_) return;
   // A timeout may be the request's own cost, which is no reason to refuse others.
-  if (error->code != ErrorCode::timeout && !wait.overdue_permit && !gate.is_full_for_retries() &&
+  if (error->code != ErrorCode::timeout && !wait.overdue_permit &&
+      !health.is_full_for_retries(wait.kind) &&
       now - progress_time_ >= services.options.attempt_timeout) {
-    wait.overdue_permit = gate.acquire_overdue_permit();
+    wait.overdue_permit = health.acquire_overdue_permit(wait.kind);
   }
   retained_waits_.push_back(std::move(wait));
+}
+
+Error Dispatcher::make_shed_error(ShardId shard, ShardHealth& health) {
+  Services& services = context_.services;
+  if (!std::exchange(is_refused_, true)) {
+    WAYBILL_PROBE(services.runtime, "router_shed_command");
+    services.monitor.record_overload_refusal();
+    if (!context_.admission.is_router_excess) health.record_shed_command();
+  }
+  if (context_.admission.is_router_excess) {
+    return make_error(ErrorCode::overloaded,
+                      "this router receives more requests than it can serve");
+  }
+  return make_error(ErrorCode::overloaded, "shard {} receives more requests than it can serve",
+                    services.shards.get_shard_name(shard));
 }
 
 Error Dispatcher::make_refusal(ShardId shard, bool outcome_unknown) {
   Services& services = context_.services;
   is_refused_ = true;
   Error error = make_error(ErrorCode::unavailable, "this router reaches no shard");
-  if (!services.stalls.is_isolated()) {
+  if (!services.health_monitor.is_isolated()) {
     WAYBILL_PROBE(services.runtime, "router_refused_for_stalled_shard");
     services.monitor.record_overload_refusal();
     error = make_error(ErrorCode::overloaded,

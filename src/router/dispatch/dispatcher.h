@@ -54,6 +54,11 @@ class Dispatcher {
   // True if the calls to `shard` that a read with `settings` would make have been failing.
   bool is_shard_failing(ShardId shard, const ReadSettings& settings) const;
 
+  // The next round also reads from `shard`, so the command's admission depends on that shard too.
+  void announce_read(ShardId shard, const ReadSettings& settings);
+  // True if `shard` admits only a part of the writes.
+  bool is_shedding(ShardId shard) const;
+
   // Awaits `task`, which needs the config service, unless the CatalogGate refuses the command.
   template <typename T>
   Task<Result<T>> wait_for_catalog(CatalogWait wait, Task<Result<T>> task) {
@@ -71,9 +76,11 @@ class Dispatcher {
     if (state == nullptr) return load_unknown_shard<Reply>(shard);
     constexpr bool is_write = std::is_same_v<Request, messages::WriteRequest> ||
                               std::is_same_v<Request, messages::LocateRequest>;
-    return call_through_gate(
-        shard, *state, is_write ? RequestKind::write : RequestKind::read,
-        state->client->call_primary(method, request, deadline_, attempt_deadline_));
+    constexpr RequestKind kind = is_write ? RequestKind::write : RequestKind::read;
+    const rpc::Admission admission = admit_call(*state, kind);
+    return run_call(
+        shard, *state, kind,
+        state->client->call_primary(method, request, deadline_, attempt_deadline_, admission));
   }
 
   // Sets request.options from `settings`, and calls a member that the read preference allows.
@@ -82,60 +89,62 @@ class Dispatcher {
                                     Request& request, const ReadSettings& settings) {
     ShardState* state = context_.services.shards.find_shard(shard);
     if (state == nullptr) return load_unknown_shard<Reply>(shard);
-    return call_through_gate(shard, *state, get_read_kind(settings),
-                             make_read_call(*state->client, method, request, settings));
+    const RequestKind kind = get_read_kind(settings);
+    const rpc::Admission admission = admit_call(*state, kind);
+    return run_call(shard, *state, kind,
+                    make_read_call(*state->client, method, request, settings, admission));
   }
 
  private:
-  // The command's wait for one gate.
+  // The command's wait for one shard.
   struct Wait {
-    ShardGate* gate;
-    ShardGate::Permit permit;
-    ShardGate::Permit overdue_permit;
+    ShardHealth* health;
+    RequestKind kind;
+    ShardHealth::Permit permit;
+    ShardHealth::Permit overdue_permit;
   };
 
   template <typename Request, typename Reply>
   Task<Result<Reply>> make_read_call(replication::ReplicaSetClient& client,
                                      rpc::Method<Request, Reply> method, Request& request,
-                                     const ReadSettings& settings) {
+                                     const ReadSettings& settings, rpc::Admission admission) {
     const messages::ReadMode mode = select_read_mode(settings);
     if (settings.after_time != HybridTime{})
       request.mutable_options()->set_after_time(to_underlying(settings.after_time));
     if (mode == messages::READ_MODE_PRIMARY) {
       return client.call_primary(method, request, get_primary_read_deadline(settings),
-                                 attempt_deadline_);
+                                 attempt_deadline_, admission);
     }
     messages::ReadOptions& options = *request.mutable_options();
     options.set_mode(mode);
     options.set_max_lag_ms(settings.max_lag_ms);
     if (mode == messages::READ_MODE_FOLLOWER) {
-      return client.call_follower(method, request, attempt_deadline_);
+      return client.call_follower(method, request, attempt_deadline_, admission);
     }
     if (settings.preference == ReadPreference::nearest) {
-      return client.call_nearest_member(method, request, attempt_deadline_);
+      return client.call_nearest_member(method, request, attempt_deadline_, admission);
     }
     if (mode == messages::READ_MODE_ANY_MEMBER) {
-      return client.call_any_member(method, request, attempt_deadline_);
+      return client.call_any_member(method, request, attempt_deadline_, admission);
     }
-    return client.call_primary(method, request, deadline_, attempt_deadline_);
+    return client.call_primary(method, request, deadline_, attempt_deadline_, admission);
   }
 
-  // Starts `call` unless the gate refuses it, and abandons it if the gate evicts it. Discards
-  // the reply of a set that has been replaced, because its writes are lost.
+  // Starts `call` unless it is refused, and abandons it if it is evicted. Discards the reply of a
+  // set that has been replaced, because its writes are lost.
   template <typename Reply>
-  Task<Result<Reply>> call_through_gate(ShardId shard, ShardState& state, RequestKind kind,
-                                        Task<Result<Reply>> call) {
-    ShardGate& gate = state.get_gate(kind);
+  Task<Result<Reply>> run_call(ShardId shard, ShardState& state, RequestKind kind,
+                               Task<Result<Reply>> call) {
     const replication::ReplicaSetClient& client = *state.client;
-    CO_ASSIGN_OR_RETURN(Wait wait, enter_gate(shard, gate));
+    CO_ASSIGN_OR_RETURN(Wait wait, begin_wait(shard, state.health, kind));
     context_.profile.begin_call(shard);
     absl::Cleanup record_interruption = [this, shard] {
       context_.profile.record_call(shard, attempt_start_time_,
                                    context_.services.runtime.get_monotonic_time());
     };
     std::optional<Result<Reply>> reply;
-    if (is_driver_retryable(gate)) {
-      reply = co_await Interruptible(std::move(call), gate.wait_for_eviction());
+    if (is_driver_retryable(kind)) {
+      reply = co_await Interruptible(std::move(call), state.health.wait_for_eviction(kind));
     } else {
       reply = co_await call;
     }
@@ -146,10 +155,9 @@ class Dispatcher {
       reply = make_error(ErrorCode::wrong_peer, "shard {} was reset during the request",
                          shards.get_shard_name(shard));
     }
-    if (!reply)
-      reply = make_refusal(shard, /*outcome_unknown=*/gate.get_kind() == RequestKind::write);
+    if (!reply) reply = make_refusal(shard, /*outcome_unknown=*/kind == RequestKind::write);
     if (reply->ok()) context_.profile.record_reply(**reply);
-    leave_gate(shard, std::move(wait), reply->ok() ? nullptr : &reply->error());
+    end_wait(shard, std::move(wait), reply->ok() ? nullptr : &reply->error());
     co_return *std::move(reply);
   }
 
@@ -168,10 +176,13 @@ class Dispatcher {
   bool is_unstarted() const { return !has_answer_ && failure_count_ == 0; }
   bool is_refusable_by_catalog() const;
   Error make_catalog_refusal();
-  bool is_driver_retryable(const ShardGate& gate) const;
-  Result<Wait> enter_gate(ShardId shard, ShardGate& gate);
+  bool is_driver_retryable(RequestKind kind) const;
+  // Decides the command's admission if this is its first call.
+  rpc::Admission admit_call(const ShardState& state, RequestKind kind);
+  Result<Wait> begin_wait(ShardId shard, ShardHealth& health, RequestKind kind);
   // `error` is null if the call succeeded.
-  void leave_gate(ShardId shard, Wait wait, const Error* error);
+  void end_wait(ShardId shard, Wait wait, Error* error);
+  Error make_shed_error(ShardId shard, ShardHealth& health);
   Error make_refusal(ShardId shard, bool outcome_unknown);
   messages::ReadMode select_read_mode(const ReadSettings& settings) const;
   MonotonicTime get_primary_read_deadline(const ReadSettings& settings) const;
@@ -198,7 +209,7 @@ class Dispatcher {
   // Failures since the last progress, other than stale routing.
   int failure_count_ = 0;
   std::string previous_failure_message_;
-  // A gate refused a call of the current attempt, so the attempt is not repeated.
+  // The router refused a call of the current attempt, so the attempt is not repeated.
   bool is_refused_ = false;
   // A shard has executed a call, so a refusal could leave a write partly applied.
   bool has_answer_ = false;

@@ -94,8 +94,8 @@ void ShardDirectory::install_shards(const messages::ListShardsReply& reply) {
 bool ShardDirectory::has_unaffected_traffic(std::optional<ShardId> shard) {
   return std::ranges::any_of(shards_, [shard](auto& entry) {
     auto& [other_shard, state] = entry;
-    return other_shard != shard && !state.get_gate(RequestKind::read).is_failing() &&
-           !state.get_gate(RequestKind::write).is_failing();
+    return other_shard != shard && !state.health.is_failing(RequestKind::read) &&
+           !state.health.is_failing(RequestKind::write);
   });
 }
 

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <map>
 #include <memory>
@@ -14,7 +13,7 @@
 #include "messages/config.pb.h"
 #include "replication/replica_set_client.h"
 #include "router/dispatch/poll_timer.h"
-#include "router/dispatch/shard_gate.h"
+#include "router/dispatch/shard_health.h"
 #include "router/options.h"
 #include "routing/routing_cache.h"
 #include "runtime/coalesced_load.h"
@@ -24,26 +23,23 @@ namespace waybill::router {
 // What a router keeps for one shard.
 struct ShardState {
   ShardState(Runtime& runtime, const Options& options, std::string_view name)
-      : gates{{{runtime, options, name, RequestKind::read},
-               {runtime, options, name, RequestKind::write},
-               {runtime, options, name, RequestKind::follower_read}}} {}
+      : health(runtime, options, name) {}
 
   // True if `previous_client` calls a set that a reset has replaced.
   bool is_replaced(const replication::ReplicaSetClient& previous_client) const {
     const std::uint64_t previous_id = previous_client.get_replica_set().id();
     return previous_id != 0 && previous_id != client->get_replica_set().id();
   }
-  ShardGate& get_gate(RequestKind kind) { return gates[to_underlying(kind)]; }
   // True if too many commands for the primary have been failing, for example behind a fence.
-  bool is_full_for_retries() {
-    return get_gate(RequestKind::read).is_full_for_retries() ||
-           get_gate(RequestKind::write).is_full_for_retries();
+  bool is_full_for_retries() const {
+    return health.is_full_for_retries(RequestKind::read) ||
+           health.is_full_for_retries(RequestKind::write);
   }
 
   std::unique_ptr<replication::ReplicaSetClient> client;
   // The member list from which `client` was created.
   std::string serialized_set;
-  std::array<ShardGate, 3> gates;
+  ShardHealth health;
 };
 
 // The shards' names and clients. It loads all shards at once, so a running router can reach each of

@@ -249,6 +249,7 @@ Task<CommandOutcome> run_command(Services& services, ConnectionState& connection
   Context context(services, connection);
   begin_reply(context, message, reply_id);
   context.expects_reply = (message.flags & wire::more_to_come_flag) == 0;
+  context.admission.is_router_excess = std::exchange(connection.has_excess_request, false);
   const Command*& command = context.command;
   auth::begin_authorization(context);
   Status status = admit_command(message, context, command);
@@ -278,7 +279,7 @@ Task<CommandOutcome> run_command(Services& services, ConnectionState& connection
     append_success(context, fault);
   } else {
     // After 262, a driver's only retry could reach this router before its monitor's hello fails.
-    if (services.stalls.is_isolated() && is_internal_code(status.error().code)) {
+    if (services.health_monitor.is_isolated() && is_internal_code(status.error().code)) {
       status.error().code = ErrorCode::shutdown_in_progress;
     }
     auth::redact_error(context, status.error());

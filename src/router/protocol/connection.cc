@@ -91,6 +91,7 @@ Task<> Connection::serve() {
       }
       continue;
     }
+    if (services_.request_backlog.should_defer_request()) co_await defer_request();
     co_await begin_request(services_.runtime);
     if (!state_.is_trusted) {
       // A burst of logins must not delay the clients that have logged in.
@@ -123,6 +124,12 @@ Task<> Connection::serve() {
     finish_request();
     if (state_.is_over_limit) break;
   }
+}
+
+Task<> Connection::defer_request() {
+  RequestBacklog::Ticket ticket(services_.request_backlog, state_.changed);
+  while (!ticket.is_released() && !is_finished()) co_await state_.changed.wait();
+  state_.has_excess_request = ticket.is_shed();
 }
 
 Task<> Connection::grow_frame() {

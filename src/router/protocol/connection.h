@@ -40,6 +40,7 @@ class Connection final : public ListHook<>,
   std::size_t receive_frame(std::string_view data);
   // The next capacity of frame_, if it must hold `received_bytes`.
   std::size_t select_frame_capacity(std::size_t received_bytes) const;
+  Task<> defer_request();
   Task<> grow_frame();
   void resume_stream();
   Task<> prepare_large_request();

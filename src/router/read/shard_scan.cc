@@ -109,6 +109,7 @@ Task<Status> ShardScan::advance_streams(Context& context, Dispatcher& dispatcher
     co_return {};
   }
   context.profile.selects_all_keys |= windows_.has_all_keys();
+  context.admission.is_bulk |= windows_.has_all_keys() && DocumentView(filter_).empty();
   if (needs_window()) open_window(context.services.partitioner);
   Result<bool> has_read_logs = co_await repartition_streams(context);
   if (!has_read_logs.ok()) {
@@ -228,6 +229,7 @@ Task<Status> ShardScan::run_round(Context& context, Dispatcher& dispatcher,
   std::vector<Task<Status>> calls;
   calls.reserve(streams.size());
   for (ScanStream* stream : streams) {
+    dispatcher.announce_read(stream->part.shard, read_);
     calls.push_back(reads_by_key_ ? get_batch(dispatcher, *stream)
                                   : scan_batch(context, dispatcher, *stream, limits));
   }

@@ -12,6 +12,7 @@
 #include "messages/config_methods.h"
 #include "messages/shard_methods.h"
 #include "replication/methods.h"
+#include "router/dispatch/shard_health.h"
 #include "router/router.h"
 #include "routing/routing_delta.h"
 #include "rpc/server.h"
@@ -41,8 +42,6 @@ class ScriptedCluster {
       register_script(shard, messages::shard_methods::write_documents, write_documents);
       register_script(shard, messages::shard_methods::locate_document, locate_document);
       register_script(shard, replication::get_status_method, get_status);
-      shard.register_handler(messages::shard_methods::check_progress,
-                             [this, name](auto&& request) { return answer_probe(name, request); });
     }
     CHECK(router.start(router_address).ok());
   }
@@ -86,8 +85,10 @@ class ScriptedCluster {
   };
   Script<messages::ConfigureBalancerRequest, messages::BalancerStatusReply> configure_balancer =
       [](const auto&) { return messages::BalancerStatusReply(); };
-  std::function<bool(std::string_view shard, const messages::ProgressRequest&)> has_progress =
-      [](auto, const auto&) { return true; };
+  // Whether a shard says that it serves requests of a kind.
+  std::function<bool(std::string_view shard, RequestKind)> has_progress = [](auto, auto) {
+    return true;
+  };
 
   // Every script runs this long after its request arrived, and write_documents this much later.
   Duration answer_delay{};
@@ -152,21 +153,18 @@ class ScriptedCluster {
     rpc::Server& server = servers.emplace_back(runtime, rpc::Identity{"cluster", name, name});
     CHECK(server.listen(fmt::format("host:{}", servers.size())).ok());
     server.register_handler(replication::find_primary_method,
-                            [this](auto&& request) { return report_no_election(request); });
+                            [this, name](auto&& request) { return report_health(name, request); });
     return server;
   }
 
-  Task<Result<replication::FindPrimaryReply>> report_no_election(
-      const replication::FindPrimaryRequest& request) {
+  Task<Result<replication::FindPrimaryReply>> report_health(
+      std::string_view name, const replication::FindPrimaryRequest& request) {
     co_await sleep_for(runtime, request.wait_ms() * 1ms);
-    co_return replication::FindPrimaryReply();
-  }
-
-  Task<Result<messages::ProgressReply>> answer_probe(std::string_view shard,
-                                                     const messages::ProgressRequest& request) {
-    if (has_progress(shard, request)) co_return messages::ProgressReply();
-    co_await sleep_for(runtime, request.timeout_ms() * 1ms);
-    co_return make_error(ErrorCode::timeout, "scripted");
+    replication::FindPrimaryReply reply;
+    replication::ServiceDelays& delays = *reply.mutable_delays();
+    if (has_progress(name, RequestKind::read)) delays.set_read_ms(0);
+    if (has_progress(name, RequestKind::write)) delays.set_write_ms(0);
+    co_return reply;
   }
 
   template <typename Request, typename Reply>

@@ -27,7 +27,7 @@ Task<Result<LargeStatementQueues::Permit>> LargeStatementQueues::acquire_permit(
     const WriteStatement& statement, const CollectionView& view, MonotonicTime deadline) {
   const std::optional<ShardId> shard = predict_owner(statement, view);
   ShardState* state = shard ? shards_.find_shard(*shard) : nullptr;
-  if (state == nullptr || state->get_gate(RequestKind::write).is_stalled()) co_return Permit();
+  if (state == nullptr || state->health.is_stalled(RequestKind::write)) co_return Permit();
   Mutex& mutex = mutexes_.try_emplace(*shard, runtime_).first->second;
   Permit permit = co_await run_with_deadline(runtime_, mutex.lock(), deadline);
   if (permit) co_return std::move(permit);

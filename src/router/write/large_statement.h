@@ -22,7 +22,7 @@ class LargeStatementQueues {
       : runtime_(runtime), shards_(shards) {}
 
   // Returns an empty permit at once if the statement names no single key, or if its shard is
-  // stalled and the ShardGate limits the wait. Fails with `overloaded` at `deadline`.
+  // stalled and its ShardHealth limits the wait. Fails with `overloaded` at `deadline`.
   Task<Result<Permit>> acquire_permit(const WriteStatement& statement, const CollectionView& view,
                                       MonotonicTime deadline);
 

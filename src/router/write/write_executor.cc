@@ -102,7 +102,7 @@ class WriteExecutor {
   // Has an owner confirm `view` and sets revalidated_view_, or records the owner's refusal.
   Task<> revalidate_shard_key(const CollectionView& view);
   // Counts the command as a writer of `key`, and makes it bulk work if that has too many.
-  void record_written_key(std::string_view key);
+  void record_written_key(std::string_view key, ShardId shard);
   Task<> send_batches(ShardBatches& batches);
   // Returns false if the batch failed.
   bool accept_reply(const ShardBatch& batch, Result<messages::WriteReply> reply);
@@ -284,10 +284,11 @@ Result<std::optional<ShardId>> WriteExecutor::target_statement(const CollectionV
   encode_statement(command_, index, message);
   std::optional<query::PointKey> point = query::select_point_key(statement.filter, *view.pattern);
   if (point && point->is_document_key) {
-    if (command_.statements.size() == 1) record_written_key(point->key);
+    const ShardId shard = view.table->find_owner(point->key);
+    if (command_.statements.size() == 1) record_written_key(point->key, shard);
     message.set_key(std::move(point->key));
     message.set_is_filter_exact(point->is_exact);
-    return view.table->find_owner(message.key());
+    return shard;
   }
 
   query::KeySelection selection;
@@ -331,10 +332,13 @@ Task<> WriteExecutor::revalidate_shard_key(const CollectionView& view) {
   }
 }
 
-void WriteExecutor::record_written_key(std::string_view key) {
+void WriteExecutor::record_written_key(std::string_view key, ShardId shard) {
   std::size_t& write_count = context_.services.contended_keys.get_write_count(key);
   key_write_count_.emplace(write_count);
-  if (write_count <= ContendedKeys::max_uncontended_write_count) return;
+  // An overloaded shard would starve bulk work, and never shed it.
+  if (write_count <= ContendedKeys::max_uncontended_write_count || dispatcher_.is_shedding(shard)) {
+    return;
+  }
   set_work_class(context_.services.runtime, WorkClass::bulk);
   context_.connection.has_contended_write = true;
 }
@@ -564,6 +568,7 @@ Task<Status> execute_write(Context& context, WriteCommand& command,
   command.identity =
       uses_pool ? context.services.sessions.acquire_identity() : make_driver_identity(context);
   command.generated_values.emplace(context.services, command.statements.size());
+  context.admission.is_bulk = command.statements.size() > 1 || command.statements.front().is_multi;
   WriteExecutor executor(context, command);
   Status status = co_await executor.run_rounds();
   if (!uses_pool && !status.ok() && status.error().code == ErrorCode::query_plan_killed) {

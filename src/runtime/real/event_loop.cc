@@ -1,6 +1,7 @@
 #include "runtime/real/event_loop.h"
 
 #include <poll.h>
+#include <sys/eventfd.h>
 #include <sys/timerfd.h>
 
 #include <algorithm>
@@ -43,12 +44,34 @@ void control_descriptor(const FileDescriptor& epoll, int operation, int descript
 
 MonotonicTime read_boot_clock() { return MonotonicTime(read_clock(CLOCK_BOOTTIME)); }
 
+EventLoop::RotationTimer::RotationTimer(const FileDescriptor& epoll)
+    : event_(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
+  control_descriptor(epoll, EPOLL_CTL_ADD, event_.get(), EPOLLIN | EPOLLET, this);
+}
+
+void EventLoop::RotationTimer::observe_poll(bool is_saturated, MonotonicTime now) {
+  if (std::exchange(has_ended_, false)) {
+    duration_ = now - std::exchange(start_time_, std::nullopt).value_or(now);
+  }
+  if (!is_saturated) return duration_.reset();
+  duration_ = duration_.value_or(Duration());
+  if (start_time_) return;
+  start_time_ = now;
+  ::eventfd_write(event_.get(), 1);
+}
+
+Duration EventLoop::RotationTimer::get_delay(MonotonicTime now) const {
+  return duration_ ? std::max(*duration_, now - start_time_.value_or(now)) : Duration();
+}
+
 EventLoop::EventLoop(Scheduler& scheduler, Pacer& pacer)
     : scheduler_(scheduler),
       pacer_(pacer),
       epoll_(::epoll_create1(EPOLL_CLOEXEC)),
       urgent_epoll_(::epoll_create1(EPOLL_CLOEXEC)),
       bulk_epoll_(::epoll_create1(EPOLL_CLOEXEC)),
+      rotation_(epoll_),
+      bulk_rotation_(bulk_epoll_),
       timer_(::timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC | TFD_NONBLOCK)) {
   // Edge-triggered, so the expiration count never has to be read.
   control_descriptor(epoll_, EPOLL_CTL_ADD, timer_.get(), EPOLLIN | EPOLLET, nullptr);
@@ -174,14 +197,20 @@ void EventLoop::dispatch_bulk_events() {
   if (event_count == bulk_event_count) pacer_.suspend_ticks(scheduler_.get_recent_time());
   pending_events_ = std::span(events_).first(event_count);
   dispatch_pending_events();
+  bulk_rotation_.observe_poll(event_count == bulk_event_count, scheduler_.get_recent_time());
 }
 
 void EventLoop::run_turn() {
   poll_events();
   dispatch_pending_events();
+  rotation_.observe_poll(is_saturated_, scheduler_.get_recent_time());
   if (is_saturated_) read_priority_descriptors();
   // A saturated poll reports bulk_epoll_ only once per rotation.
-  if (std::exchange(bulk_ready_.is_set, false) || is_saturated_) dispatch_bulk_events();
+  if (std::exchange(bulk_ready_.is_set, false) || is_saturated_) {
+    dispatch_bulk_events();
+  } else {
+    bulk_rotation_.observe_poll(false, scheduler_.get_recent_time());
+  }
   scheduler_.run_urgent_tasks(scheduler_.get_recent_time());
   send_output();
   scheduler_.run_long_tasks();

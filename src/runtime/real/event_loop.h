@@ -5,6 +5,7 @@
 #include <array>
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <span>
 
 #include "runtime/pacer.h"
@@ -61,6 +62,13 @@ class EventLoop {
   bool has_transfer_budget() const { return transfer_time_ < Scheduler::get_quantum(); }
   void charge_transfer(Duration duration) { transfer_time_ += duration; }
 
+  // See Network::get_input_delay.
+  Duration get_input_delay() const { return rotation_.get_delay(scheduler_.get_recent_time()); }
+  // The same for the descriptors with `is_bulk`.
+  Duration get_bulk_input_delay() const {
+    return bulk_rotation_.get_delay(scheduler_.get_recent_time());
+  }
+
   // Waits for I/O or a timer, dispatches events, runs ready coroutines, then sends output.
   void run_turn();
 
@@ -69,6 +77,26 @@ class EventLoop {
     void handle_events(std::uint32_t /*events*/) override { is_set = true; }
 
     bool is_set = false;
+  };
+
+  // Measures how long epoll takes to serve all ready descriptors once. It signals a descriptor of
+  // its own, which epoll reports after those that were ready then.
+  class RotationTimer final : Pollable {
+   public:
+    explicit RotationTimer(const FileDescriptor& epoll);
+
+    // Call it after dispatching the events of each poll.
+    void observe_poll(bool is_saturated, MonotonicTime now);
+    Duration get_delay(MonotonicTime now) const;
+
+   private:
+    void handle_events(std::uint32_t /*events*/) override { has_ended_ = true; }
+
+    FileDescriptor event_;
+    std::optional<MonotonicTime> start_time_;
+    bool has_ended_ = false;
+    // Of the last rotation. Null unless the last poll was saturated.
+    std::optional<Duration> duration_;
   };
 
   void arm_timer(MonotonicTime deadline, MonotonicTime now);
@@ -90,6 +118,8 @@ class EventLoop {
   // Itself a descriptor of epoll_, whose owner is bulk_ready_.
   FileDescriptor bulk_epoll_;
   ReadyFlag bulk_ready_;
+  RotationTimer rotation_;
+  RotationTimer bulk_rotation_;
   FileDescriptor timer_;
   MonotonicTime timer_deadline_ = no_deadline;
   // When all descriptors were last polled.

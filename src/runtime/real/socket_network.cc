@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "runtime/real/accept_queue.h"
 #include "runtime/real/socket_readiness.h"
 
 namespace waybill {
@@ -13,6 +14,10 @@ namespace {
 
 constexpr std::size_t read_buffer_bytes = 256 * kibibyte;
 constexpr Duration accept_retry_delay = 100ms;
+
+// While clients' input waits for longer than this, a new client is accepted only every few turns.
+constexpr Duration max_input_delay = 20ms;
+constexpr int turns_per_delayed_accept = 8;
 
 constexpr std::size_t handshake_slot_count = 16'384;
 
@@ -58,18 +63,30 @@ class SocketListener final : public Listener {
     handshakes_[index].push_back(stream);
   }
 
+  bool is_input_delayed() const {
+    const EventLoop& loop = environment_.loop;
+    return channel_ == Channel::client &&
+           std::max(loop.get_input_delay(), loop.get_bulk_input_delay()) > max_input_delay;
+  }
+
   Task<> accept_connections() {
     Runtime& runtime = environment_.runtime;
+    AcceptQueue queue(socket_.get());
     while (true) {
       SocketAddress peer;
       FileDescriptor socket(
           ::accept4(socket_.get(), peer.get(), &peer.size, SOCK_NONBLOCK | SOCK_CLOEXEC));
-      if (socket.is_open()) {
+      if (socket.is_open() && channel_ == Channel::client && !queue.observe_socket(socket.get())) {
+        co_await yield_if_needed(runtime);
+      } else if (socket.is_open()) {
         auto stream = std::make_unique<SocketStream>(environment_, std::move(socket),
                                                      peer.to_string(), channel_, tls_context_);
         track_handshake(*stream);
         handle_accept_(std::move(stream));
         co_await yield_if_needed(runtime);
+        for (int turn = 0; turn < turns_per_delayed_accept && is_input_delayed(); ++turn) {
+          co_await yield(runtime);
+        }
       } else if (errno == EAGAIN || errno == ECONNABORTED) {
         co_await SocketReadiness::wait_until_ready(runtime, environment_.loop, socket_.get(),
                                                    EPOLLIN);

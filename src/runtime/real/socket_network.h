@@ -18,6 +18,7 @@ class SocketNetwork final : public Network {
   Result<std::unique_ptr<Listener>> listen(const std::string& address, Channel channel,
                                            AcceptHandler handle_accept) override;
   std::unique_ptr<Stream> connect(const std::string& address, Channel channel) override;
+  Duration get_input_delay() const override { return environment_.loop.get_input_delay(); }
 
  private:
   const TlsContext* find_tls_context(Channel channel) const;

@@ -25,9 +25,9 @@ constexpr const char* hello = "{'hello': 1, '$db': 'admin'}";
 constexpr int shutdown_code = 91;
 const int limit = static_cast<int>(Options().max_stalled_command_count);
 
-class ShardGateTest : public ::testing::Test {
+class ShardHealthTest : public ::testing::Test {
  protected:
-  ShardGateTest() {
+  ShardHealthTest() {
     cluster_.get_documents =
         [this, answer = cluster_.get_documents](
             const messages::GetRequest& request) -> Result<messages::GetReply> {
@@ -42,8 +42,8 @@ class ShardGateTest : public ::testing::Test {
 
   void stall_writes_of_first_shard() {
     cluster_.write_delay = 1s;
-    cluster_.has_progress = [](std::string_view shard, const messages::ProgressRequest& request) {
-      return shard != "shard1" || !request.awaits_writes();
+    cluster_.has_progress = [](std::string_view shard, RequestKind kind) {
+      return shard != "shard1" || kind != RequestKind::write;
     };
   }
 
@@ -74,7 +74,7 @@ class ShardGateTest : public ::testing::Test {
   TaskGroup tasks_{cluster_.runtime};
 };
 
-TEST_F(ShardGateTest, OutageShorterThanTheTimeoutCausesNoError) {
+TEST_F(ShardHealthTest, OutageShorterThanTheTimeoutCausesNoError) {
   fail_keys_below(100);
   start_clients(first_shard_read);
   cluster_.world.run_for(1800ms);
@@ -83,7 +83,7 @@ TEST_F(ShardGateTest, OutageShorterThanTheTimeoutCausesNoError) {
   EXPECT_EQ(reply_counts_[success_code], client_count);
 }
 
-TEST_F(ShardGateTest, StalledShardKeepsOnlyTheLimitWaitingAndRecovers) {
+TEST_F(ShardHealthTest, StalledShardKeepsOnlyTheLimitWaitingAndRecovers) {
   fail_keys_below(100);
   start_clients(first_shard_read);
   cluster_.world.run_for(2500ms);
@@ -102,7 +102,7 @@ TEST_F(ShardGateTest, StalledShardKeepsOnlyTheLimitWaitingAndRecovers) {
   EXPECT_EQ(reply_counts_[success_code], 2 * client_count + limit);
 }
 
-TEST_F(ShardGateTest, AnswerForAnotherKeyEndsTheStall) {
+TEST_F(ShardHealthTest, AnswerForAnotherKeyEndsTheStall) {
   fail_keys_below(50);
   start_clients(first_shard_read);
   cluster_.world.run_for(3s);
@@ -115,7 +115,7 @@ TEST_F(ShardGateTest, AnswerForAnotherKeyEndsTheStall) {
   EXPECT_GT(reply_counts_[success_code], read_count * 3 / 4);
 }
 
-TEST_F(ShardGateTest, LastUnstalledShardIsNotLimited) {
+TEST_F(ShardHealthTest, LastUnstalledShardIsNotLimited) {
   fail_keys_below(1000);
   start_clients(first_shard_read);
   cluster_.world.run_for(3s);
@@ -126,7 +126,7 @@ TEST_F(ShardGateTest, LastUnstalledShardIsNotLimited) {
   EXPECT_GE(reply_counts_[time_limit_code], client_count);
 }
 
-TEST_F(ShardGateTest, TimelyReadsDoNotKeepStalledWritesWaiting) {
+TEST_F(ShardHealthTest, TimelyReadsDoNotKeepStalledWritesWaiting) {
   stall_writes_of_first_shard();
   start_clients(retryable_write);
   constexpr int read_count = 40;
@@ -142,7 +142,7 @@ TEST_F(ShardGateTest, TimelyReadsDoNotKeepStalledWritesWaiting) {
   EXPECT_EQ(reply_counts_[success_code], read_count);
 }
 
-TEST_F(ShardGateTest, WritesStallEarlierIfThePrimaryAnswersReads) {
+TEST_F(ShardHealthTest, WritesStallEarlierIfThePrimaryAnswersReads) {
   stall_writes_of_first_shard();
   // The last answer arrives between two periodic checks.
   cluster_.write_delay = 40ms;
@@ -156,7 +156,7 @@ TEST_F(ShardGateTest, WritesStallEarlierIfThePrimaryAnswersReads) {
   EXPECT_EQ(reply_counts_[time_limit_code], client_count - limit);
 }
 
-TEST_F(ShardGateTest, WritesGetTheWholeTimeoutIfThePrimaryAnswersNoReads) {
+TEST_F(ShardHealthTest, WritesGetTheWholeTimeoutIfThePrimaryAnswersNoReads) {
   cluster_.write_delay = 1s;
   cluster_.has_progress = [](std::string_view shard, const auto&) { return shard != "shard1"; };
   start_clients(retryable_write);
@@ -166,7 +166,7 @@ TEST_F(ShardGateTest, WritesGetTheWholeTimeoutIfThePrimaryAnswersNoReads) {
   EXPECT_EQ(reply_counts_[time_limit_code], client_count - limit);
 }
 
-TEST_F(ShardGateTest, StallThatFillsTheGateEndsPacing) {
+TEST_F(ShardHealthTest, StallThatFillsTheGateEndsPacing) {
   stall_writes_of_first_shard();
   start_clients(retryable_write);
   cluster_.world.run_for(200ms);
@@ -181,7 +181,7 @@ TEST_F(ShardGateTest, StallThatFillsTheGateEndsPacing) {
   EXPECT_FALSE(pacer.is_paced());
 }
 
-TEST_F(ShardGateTest, WriteThatDriversCannotRetryIsNeverAbandoned) {
+TEST_F(ShardHealthTest, WriteThatDriversCannotRetryIsNeverAbandoned) {
   stall_writes_of_first_shard();
   start_clients(unretryable_write);
   cluster_.world.run_for(500ms);
@@ -191,33 +191,47 @@ TEST_F(ShardGateTest, WriteThatDriversCannotRetryIsNeverAbandoned) {
   EXPECT_EQ(reply_counts_[overload_code], client_count);
 }
 
-TEST_F(ShardGateTest, SlowRequestsOfAHealthyShardAreNotRefused) {
+TEST_F(ShardHealthTest, SlowRequestsOfAHealthyShardAreNotRefused) {
   cluster_.write_delay = 8s;
   start_clients(retryable_write);
   cluster_.world.run_for(9s);
   EXPECT_EQ(reply_counts_[success_code], client_count);
 }
 
-TEST_F(ShardGateTest, ShardThatKeepsAnsweringLateIsNotStalled) {
+TEST_F(ShardHealthTest, ShardThatKeepsAnsweringLateIsLimitedButNoCallIsAbandoned) {
   stall_writes_of_first_shard();
   cluster_.write_delay = 0s;
-  for (int round = 0; round < 20; ++round) {
-    start_clients(retryable_write);
-    cluster_.world.run_for(100ms);
-    cluster_.write_delay = std::min<Duration>(cluster_.write_delay + 100ms, 1s);
+  constexpr int write_count = 2000;
+  for (int index = 0; index < write_count; ++index) {
+    start_clients(retryable_write, 1);
+    cluster_.world.run_for(1ms);
+    cluster_.write_delay = std::min<Duration>(cluster_.write_delay + 1ms, 400ms);
   }
   cluster_.world.run_for(2s);
-  EXPECT_EQ(reply_counts_[success_code], 20 * client_count);
+  EXPECT_GT(reply_counts_[overload_code], write_count / 3);
+  EXPECT_EQ(reply_counts_[success_code] + reply_counts_[overload_code], write_count);
 }
 
-TEST_F(ShardGateTest, ScansThatTimeOutCauseNoRefusal) {
+TEST_F(ShardHealthTest, ShardThatAnswersWithinTheTimeoutIsNotLimited) {
+  stall_writes_of_first_shard();
+  cluster_.write_delay = 200ms;
+  constexpr int write_count = 2000;
+  for (int index = 0; index < write_count; ++index) {
+    start_clients(retryable_write, 1);
+    cluster_.world.run_for(1ms);
+  }
+  cluster_.world.run_for(1s);
+  EXPECT_EQ(reply_counts_[success_code], write_count);
+}
+
+TEST_F(ShardHealthTest, ScansThatTimeOutCauseNoRefusal) {
   cluster_.scan_documents = [](const auto&) { return make_error(ErrorCode::timeout, "scripted"); };
   start_clients("{'find': 'parcels', 'filter': {'_id': {'$lt': 50}}, '$db': 'test'}");
   cluster_.world.run_for(11s);
   EXPECT_EQ(reply_counts_[time_limit_code], client_count);
 }
 
-TEST_F(ShardGateTest, CommandsBehindADropAreLimitedOnlyWhileAShardIsStalled) {
+TEST_F(ShardHealthTest, CommandsBehindADropAreLimitedOnlyWhileAShardIsStalled) {
   cluster_.run_command("{'find': 'parcels', 'filter': {'_id': 200}}");
   cluster_.get_documents = [](const auto&) {
     routing::StaleRoutingDetail detail;
@@ -238,7 +252,7 @@ TEST_F(ShardGateTest, CommandsBehindADropAreLimitedOnlyWhileAShardIsStalled) {
   EXPECT_EQ(reply_counts_[overload_code], 2 * client_count - limit);
 }
 
-TEST_F(ShardGateTest, CommandsWithoutATableAreLimitedWhileTheConfigServiceIsDown) {
+TEST_F(ShardHealthTest, CommandsWithoutATableAreLimitedWhileTheConfigServiceIsDown) {
   cluster_.world.run_for(100ms);
   cluster_.servers.front().stop();
   start_clients(first_shard_read);
@@ -246,7 +260,7 @@ TEST_F(ShardGateTest, CommandsWithoutATableAreLimitedWhileTheConfigServiceIsDown
   EXPECT_EQ(reply_counts_[overload_code], client_count - limit);
 }
 
-TEST_F(ShardGateTest, UnsortedScanLeavesAFailingShardForLast) {
+TEST_F(ShardHealthTest, UnsortedScanLeavesAFailingShardForLast) {
   constexpr int batch_count = 20;
   int served_count = 0;
   int failed_count = 0;
@@ -268,7 +282,7 @@ TEST_F(ShardGateTest, UnsortedScanLeavesAFailingShardForLast) {
   EXPECT_EQ(failed_count, 1);
 }
 
-TEST_F(ShardGateTest, IsolatedRouterFailsHelloAndItsCommandsUntilAShardAnswers) {
+TEST_F(ShardHealthTest, IsolatedRouterFailsHelloAndItsCommandsUntilAShardAnswers) {
   const auto get_status = cluster_.get_status;
   make_shards_unreachable();
   cluster_.reach_shard = [](const auto&) {
@@ -288,7 +302,7 @@ TEST_F(ShardGateTest, IsolatedRouterFailsHelloAndItsCommandsUntilAShardAnswers) 
   EXPECT_TRUE(cluster_.router.is_ready());
 }
 
-TEST_F(ShardGateTest, RouterStaysSelectableIfTheConfigServiceReachesNoShardEither) {
+TEST_F(ShardHealthTest, RouterStaysSelectableIfTheConfigServiceReachesNoShardEither) {
   make_shards_unreachable();
   start_clients(first_shard_read, 1);
   cluster_.world.run_for(5s);

@@ -1,0 +1,243 @@
+// The cases of benchmarks/overload.js.
+import path from 'node:path';
+import { setTimeout as sleep } from 'node:timers/promises';
+import { getPeerProgram, runProcess } from '../../tests/harness/process.js';
+import { createShardedCollection, listRanges, moveRange } from '../../tests/harness/sharding.js';
+
+/**
+ * @typedef {import('./limited_cluster.js').LimitedCluster} LimitedCluster
+ * @typedef {import('../measurement.js').BenchFlags} BenchFlags
+ * @typedef {(row: string, figures: Record<string, number>) => void} Recorder
+ * @typedef {object} Case
+ * @property {number} shards
+ * @property {number} routers
+ * @property {(cluster: LimitedCluster) => Promise<import('../../tests/harness/cluster.js').NodeStatus[]>} selectLimitedNodes
+ * @property {BenchFlags} [flags] Of the load that measures the capacity.
+ * @property {(cluster: LimitedCluster, capacity: number, record: Recorder, loads: number[]) => Promise<void>} measure
+ */
+
+// Sends all of the load to shard0, which has the first third of the keys.
+const firstShardFlags = { 'hot-interval-share': 1, 'hot-interval-width': 0.25 };
+
+/** @param {LimitedCluster} limited */
+const selectFirstShard = ({ cluster }) => cluster.getMembers('shard0');
+
+/**
+ * Returns an upper bound for the p99 of the requests that succeeded without a retry: it takes the
+ * failed ones for the fastest.
+ * @param {any} report
+ */
+function estimateAdmittedP99Ms({
+  latencies,
+  operations_per_second: rate,
+  duration_us: durationUs,
+}) {
+  const buckets = [latencies.all_reads, latencies.all_writes]
+    .flatMap((histogram) => Object.entries(histogram.buckets))
+    .map(([latencyUs, count]) => [Number(latencyUs), Number(count)])
+    .sort(([left], [right]) => right - left);
+  let remainingCount = (rate * durationUs) / 1e6 / 100;
+  const [latencyUs] = buckets.find(([, count]) => (remainingCount -= count) < 0) ?? [NaN];
+  return latencyUs / 1000;
+}
+
+/** @type {Case['measure']} */
+async function measureGoodput(limited, capacity, record, loads) {
+  const { connections } = limited.options;
+  for (const percent of loads) {
+    for (const timeoutMs of [250, 10_000]) {
+      for (const retryCount of [2, 0]) {
+        const report = await limited.runLoad({
+          connections,
+          rate: (capacity * percent) / 100,
+          'timeout-ms': timeoutMs,
+          'overload-retries': retryCount,
+        });
+        const failureCount =
+          report.totals.errors - (report.errors_by_code.IngressRequestRateLimitExceeded ?? 0);
+        record(`${percent}%, ${timeoutMs} ms, ${retryCount > 0 ? 'back-off' : 'no back-off'}`, {
+          'Goodput, % of capacity': (100 * report.operations_per_second) / capacity,
+          ...(retryCount === 0 && { 'Admitted p99, ms': estimateAdmittedP99Ms(report) }),
+          'Failures other than 462': failureCount,
+        });
+      }
+    }
+  }
+}
+
+/**
+ * The overload ends when the limit is lifted.
+ * @type {Case['measure']}
+ */
+async function measureRecovery(limited, capacity, record) {
+  const [overloadSeconds, duration] = [2, 7];
+  const report = await limited.runLoad(
+    {
+      connections: limited.options.connections,
+      rate: 2 * capacity,
+      'timeout-ms': 250,
+      'overload-retries': 2,
+      'report-interval': 1,
+      duration,
+    },
+    () => sleep(1000 * overloadSeconds).then(() => limited.setLimit(Infinity)),
+  );
+  /** @param {number} second */
+  const meetsTargets = (second) => {
+    const suffix = `_from_${String(second).padStart(4, '0')}s`;
+    const [reads, writes] = ['all_reads', 'all_writes'].map(
+      (name) => report.latencies[name + suffix],
+    );
+    return reads?.p99_us <= 10_000 && writes?.p99_us <= 25_000;
+  };
+  let second = duration;
+  while (second > overloadSeconds && meetsTargets(second - 1)) second--;
+  record('after 200%', {
+    'Recovery, s': second === duration ? Infinity : second - overloadSeconds,
+  });
+}
+
+/** @type {Case['measure']} */
+async function measureNeedlessRefusals(limited, capacity, record) {
+  const { cluster, options } = limited;
+  const client = await cluster.connect();
+  const flags = { ...firstShardFlags, connections: options.connections, rate: 0.8 * capacity };
+  const faults = {
+    'no fault': async () => {},
+    'a paused primary': async () => {
+      const primary = await cluster.waitForPrimary('shard0');
+      cluster.pauseNode(primary);
+      await sleep(1000);
+      cluster.resumeNode(primary);
+    },
+    'a step-down': () => cluster.stepDownPrimary('shard0'),
+    'a move': async () => {
+      const ranges = await listRanges(client, 'ravelo.shipments');
+      await moveRange(client, 'ravelo.shipments', ranges[0], 'shard1');
+    },
+  };
+  for (const [name, injectFault] of Object.entries(faults)) {
+    const initialCount = await limited.countRefusals();
+    await limited.runLoad(flags, injectFault);
+    record(`80%, ${name}`, { Refusals: (await limited.countRefusals()) - initialCount });
+  }
+
+  // The batches of mongorestore, through a client that repeats nothing.
+  await client.db('admin').command({ enableSharding: 'restored', primaryShard: 'shard0' });
+  const restorer = await cluster.connect({ retryWrites: false });
+  const parcels = restorer.db('restored').collection('parcels');
+  const [workerCount, batchCount, batchSize] = [4, 5, 100];
+  const insertBatches = async () => {
+    for (let batch = 0; batch < batchCount; batch++) {
+      await parcels.insertMany(
+        Array.from({ length: batchSize }, () => ({ text: 'x'.repeat(100) })),
+      );
+    }
+  };
+  await limited.runLoad({ ...flags, rate: 2 * capacity, 'overload-retries': 0 }, async () => {
+    const outcomes = await Promise.allSettled(Array.from({ length: workerCount }, insertBatches));
+    const failureCount = outcomes.filter(({ status }) => status === 'rejected').length;
+    record('batches beside 200%', { Refusals: failureCount });
+  });
+}
+
+/** @type {Case['measure']} */
+async function measureOtherShards(limited, capacity, record) {
+  const { cluster, options } = limited;
+  const middles = [{ _id: 1 }, { _id: 2 }];
+  const client = await cluster.connect();
+  const shipments = await createShardedCollection(client, 'probe.shipments', { _id: 1 }, middles);
+  await shipments.insertMany(/** @type {any[]} */ ([{ _id: 0 }, ...middles]));
+  const readers = {
+    Node: [process.execPath, 'pool_reader.js'],
+    PyMongo: [getPeerProgram('clients', 'python'), 'pool_reader.py'],
+  };
+  const [rate, seconds] = [600, Number(options.duration)];
+  for (const [driver, [program, script]] of Object.entries(readers)) {
+    const measureHealthyReads = async () => {
+      const argumentList = [path.join(import.meta.dirname, script), cluster.uri, rate, seconds];
+      /** @type {number[][]} */
+      const [, ...latenciesMs] = JSON.parse(
+        await runProcess(program, argumentList, { cpus: options['generator-cpus'] }),
+      );
+      const sorted = latenciesMs.flat().sort((left, right) => left - right);
+      const promptCount = sorted.filter((latencyMs) => latencyMs < 1000).length;
+      return { promptCount, p99Ms: sorted[Math.floor(0.99 * sorted.length)] };
+    };
+    /** @type {Awaited<ReturnType<typeof measureHealthyReads>>[]} */
+    const results = [];
+    for (const load of [0.5, 4 / 3]) {
+      await limited.runLoad(
+        {
+          ...firstShardFlags,
+          connections: options.connections,
+          rate: load * capacity,
+          'overload-retries': 2,
+          duration: seconds + 2,
+        },
+        async () => results.push(await measureHealthyReads()),
+      );
+    }
+    const [baseline, result] = results;
+    record(driver, {
+      'Other shards: throughput, %': (100 * result.promptCount) / baseline.promptCount,
+      'Other shards: p99, ms': result.p99Ms,
+      'Other shards: baseline p99, ms': baseline.p99Ms,
+    });
+  }
+}
+
+/** @type {Case['measure']} */
+async function measureHandOver(limited, capacity, record) {
+  const { cluster, options } = limited;
+  const initialCount = await cluster.countElections();
+  const rate = 1.5 * capacity;
+  const report = await limited.runLoad({
+    connections: options.connections,
+    rate,
+    'overload-retries': 2,
+  });
+  record('150% of the slow primary', {
+    'Goodput, % of offered': (100 * report.operations_per_second) / rate,
+    Elections: (await cluster.countElections()) - initialCount,
+  });
+}
+
+/** @type {Record<string, Case>} */
+export const cases = {
+  shard: { shards: 1, routers: 2, selectLimitedNodes: selectFirstShard, measure: measureGoodput },
+  recovery: {
+    shards: 1,
+    routers: 2,
+    selectLimitedNodes: selectFirstShard,
+    measure: measureRecovery,
+  },
+  router: {
+    shards: 1,
+    routers: 1,
+    selectLimitedNodes: async ({ cluster }) => [await cluster.getRouter(0)],
+    measure: measureGoodput,
+  },
+  needless: {
+    shards: 3,
+    routers: 2,
+    selectLimitedNodes: selectFirstShard,
+    flags: firstShardFlags,
+    measure: measureNeedlessRefusals,
+  },
+  'slow-shard': {
+    shards: 3,
+    routers: 1,
+    selectLimitedNodes: selectFirstShard,
+    flags: firstShardFlags,
+    measure: measureOtherShards,
+  },
+  'slow-primary': {
+    shards: 1,
+    routers: 2,
+    selectLimitedNodes: async ({ cluster }) => [await cluster.waitForPrimary('shard0')],
+    // Too few for a hand-over, which would raise the capacity.
+    flags: { connections: 32 },
+    measure: measureHandOver,
+  },
+};

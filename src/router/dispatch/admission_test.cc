@@ -1,0 +1,127 @@
+// What clients receive while a shard or the router has less CPU time than their commands need.
+
+#include <gtest/gtest.h>
+
+#include <map>
+
+#include "router/testing/scripted_cluster.h"
+
+namespace waybill::router {
+namespace {
+
+constexpr int success_code = 0;
+constexpr int overload_code = 462;
+// The first shard serves 1,000 reads a second.
+constexpr Duration read_cost = 1ms;
+constexpr const char* first_shard_read = "{'find': 'parcels', 'filter': {'_id': 1}, '$db': 'test'}";
+constexpr const char* single_write =
+    "{'insert': 'parcels', 'documents': [{'_id': 1}], '$db': 'test'}";
+
+class RouterAdmissionTest : public ::testing::Test {
+ protected:
+  RouterAdmissionTest() {
+    cluster_.runtime.get_host().cpu_costs.per_resumption = 1us;
+    cluster_.write_documents = [this](const messages::WriteRequest& request) {
+      written_count_ += request.statements_size();
+      return testing::ScriptedCluster::make_write_reply(request);
+    };
+    cluster_.run_command("{'find': 'parcels', 'filter': {'_id': 1}}");
+  }
+
+  void overload_first_shard() {
+    cluster_.get_documents = [this, answer = cluster_.get_documents](const auto& request) {
+      should_yield(cluster_.runtime, read_cost / 1us);
+      return answer(request);
+    };
+    tasks_.spawn(send_commands(first_shard_read, read_cost / 3, no_limit));
+    cluster_.world.run_for(1500ms);
+    reply_counts_.clear();
+  }
+
+  Task<> send_commands(const char* command, Duration interval, int count) {
+    const MonotonicTime start_time = runtime_.get_monotonic_time();
+    for (int index = 0; index < count; ++index) {
+      co_await sleep_until(runtime_, start_time + index * interval);
+      tasks_.spawn(send_command(command));
+    }
+  }
+
+  Task<> send_command(const char* command) {
+    wire::Client client(runtime_, testing::ScriptedCluster::router_address);
+    const std::string body = document::make_document(command);
+    const Result<std::string_view> reply = co_await client.run_command(body, no_deadline);
+    const document::ValueView code = document::DocumentView(*reply).get("code");
+    ++reply_counts_[command][code.to_exact_int64().value_or(success_code)];
+  }
+
+  // Returns the number of replies by error code.
+  std::map<std::int64_t, int> run_commands(const char* command, int count) {
+    tasks_.spawn(send_commands(command, 10ms, count));
+    cluster_.world.run_for(2s);
+    return reply_counts_[command];
+  }
+
+  static constexpr int no_limit = std::numeric_limits<int>::max();
+
+  testing::ScriptedCluster cluster_;
+  simulated_runtime::SimulatedRuntime runtime_{cluster_.world, "clients"};
+  int written_count_ = 0;
+  std::map<std::string, std::map<std::int64_t, int>> reply_counts_;
+  TaskGroup tasks_{runtime_};
+};
+
+TEST_F(RouterAdmissionTest, ShardKeepsItsGoodputAndRefusedWritesAreNotApplied) {
+  overload_first_shard();
+  std::map<std::int64_t, int> counts = run_commands(single_write, 100);
+  EXPECT_GT(counts[overload_code], 40);
+  EXPECT_EQ(counts[success_code] + counts[overload_code], 100);
+  EXPECT_EQ(written_count_, counts[success_code]);
+  EXPECT_GT(reply_counts_[first_shard_read][success_code], 1800);
+  EXPECT_GT(reply_counts_[first_shard_read][overload_code], 3600);
+}
+
+TEST_F(RouterAdmissionTest, BulkWorkAndOtherShardsAreNotShed) {
+  overload_first_shard();
+  for (const char* command :
+       {"{'insert': 'parcels', 'documents': [{'_id': 1}, {'_id': 2}], '$db': 'test'}",
+        "{'delete': 'parcels', 'deletes': [{'q': {'hub': 1}, 'limit': 0}], '$db': 'test'}",
+        "{'find': 'parcels', '$db': 'test'}",
+        "{'insert': 'parcels', 'documents': [{'_id': 200}], '$db': 'test'}"}) {
+    EXPECT_EQ(run_commands(command, 30)[success_code], 30) << command;
+  }
+}
+
+TEST_F(RouterAdmissionTest, ReadOfSeveralShardsIsShedByTheLeastShare) {
+  overload_first_shard();
+  const char* command = "{'find': 'parcels', 'filter': {'hub': 1}, '$db': 'test'}";
+  EXPECT_GT(run_commands(command, 100)[overload_code], 40);
+}
+
+TEST_F(RouterAdmissionTest, RouterDefersABurstAndRefusesNoneOfIt) {
+  cluster_.router_runtime.get_host().cpu_costs.per_resumption = 50us;
+  const Counter& deferred_count =
+      cluster_.router_runtime.get_metrics().get_counter("waybill_deferred_requests_total", "");
+  std::deque<wire::Client> clients;
+  std::map<std::int64_t, int> counts;
+  const auto run_client = [](wire::Client& client, int command_count,
+                             std::map<std::int64_t, int>& code_counts) -> Task<> {
+    const std::string body = document::make_document(first_shard_read);
+    for (int index = 0; index < command_count; ++index) {
+      const Result<std::string_view> reply = co_await client.run_command(body, no_deadline);
+      ++code_counts[document::DocumentView(*reply).get("code").to_exact_int64().value_or(0)];
+    }
+  };
+  const auto run_clients = [&](int client_count, int command_count) {
+    while (std::ssize(clients) < client_count) {
+      clients.emplace_back(runtime_, testing::ScriptedCluster::router_address);
+    }
+    for (wire::Client& client : clients) tasks_.spawn(run_client(client, command_count, counts));
+    runtime_.run_task(tasks_.wait_until_empty());
+  };
+  run_clients(1000, 2);
+  EXPECT_GT(deferred_count.get_value(), 0);
+  EXPECT_EQ(counts[success_code], 2000);
+}
+
+}  // namespace
+}  // namespace waybill::router

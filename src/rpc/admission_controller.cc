@@ -1,0 +1,128 @@
+#include "rpc/admission_controller.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace waybill::rpc {
+namespace {
+
+// journal/admission_control.md has the measurements behind these values.
+// The arrivals of a standing queue's beginning may be a burst, and say nothing about the load.
+constexpr Duration burst_duration = 200ms;
+constexpr Duration min_standing_duration = 500ms;
+// A queue drains if it is offered less than this share of what it serves.
+constexpr double max_draining_utilization = 0.95;
+// A queue that drains, but has stood for this long, is shed too.
+constexpr Duration max_standing_duration = 2s;
+// A window counts toward those durations with at most this, so that one pause is no overload.
+constexpr Duration max_counted_window = 150ms;
+// The controller corrects a deviation from target_delay within this time.
+constexpr Duration correction_time = 200ms;
+constexpr double min_rate_factor = 0.5;
+// The rate grows by this share for each consecutive window in which the queue has been empty.
+constexpr double rate_growth_step = 0.015;
+// The weight of the latest window in the moving averages.
+constexpr double smoothing_weight = 0.3;
+// The controller's state is discarded after this long without a request, or without shedding.
+constexpr Duration expiry_duration = 1s;
+constexpr double min_share = 1.0 / all_percent;
+
+}  // namespace
+
+bool AdmissionController::admit_request(Admission admission, MonotonicTime now) {
+  advance_window(now);
+  const double weight = static_cast<double>(all_percent) / admission.percent;
+  window_counts_.offered += weight;
+  if (!admission.is_refusable || share_ * weight >= 1) return true;
+  credit_ += share_ * weight;
+  if (credit_ < 1) return false;
+  --credit_;
+  return true;
+}
+
+void AdmissionController::record_start(Admission admission, std::size_t queued_count,
+                                       MonotonicTime now) {
+  advance_window(now);
+  ++window_counts_.started;
+  if (admission.percent > 0) ++window_counts_.served;
+  least_queued_count_ = std::min(least_queued_count_, queued_count);
+}
+
+Duration AdmissionController::get_least_delay(MonotonicTime now) const {
+  return now < window_end_time_ + max_counted_window ? least_delay_ : Duration();
+}
+
+Duration AdmissionController::get_shedding_duration(MonotonicTime now) const {
+  const bool is_current = is_shedding() && now < window_end_time_ + expiry_duration;
+  return is_current ? now - detection_time_ : Duration();
+}
+
+void AdmissionController::evaluate_window(MonotonicTime now) {
+  if (now >= window_end_time_ + expiry_duration) {
+    *this = {};
+    window_end_time_ = now + window_duration;
+    return;
+  }
+  const Duration elapsed = now - window_end_time_ + window_duration;
+  const double weight =
+      1 - std::pow(1 - smoothing_weight, to_seconds(elapsed) / to_seconds(window_duration));
+  const auto update_rate = [&](double& rate, double count) {
+    rate += weight * (count / to_seconds(elapsed) - rate);
+  };
+  update_rate(rates_.offered, window_counts_.offered);
+  update_rate(rates_.served, window_counts_.served);
+  update_rate(rates_.started, window_counts_.started);
+  // Unlike a request's own wait, the queue's length does not depend on the order of service.
+  least_delay_ = window_counts_.started == 0
+                     ? Duration()
+                     : std::chrono::round<Duration>(1.0s * least_queued_count_ / rates_.started);
+
+  if (!is_controlling_ && detect_overload(elapsed)) {
+    is_controlling_ = true;
+    detection_time_ = shedding_time_ = now;
+  }
+  if (is_controlling_) adjust_rate();
+  if (is_shedding()) shedding_time_ = now;
+  if (is_controlling_ && now >= shedding_time_ + expiry_duration) {
+    is_controlling_ = false;
+    standing_duration_ = {};
+    standing_counts_ = {};
+  }
+  window_end_time_ = now + window_duration;
+  window_counts_ = {};
+  least_queued_count_ = std::numeric_limits<std::size_t>::max();
+}
+
+bool AdmissionController::detect_overload(Duration elapsed) {
+  if (least_delay_ <= max_standing_delay || least_queued_count_ < min_standing_count) {
+    standing_duration_ = {};
+    standing_counts_ = {};
+    return false;
+  }
+  if (standing_duration_ >= burst_duration) {
+    standing_counts_.offered += window_counts_.offered;
+    standing_counts_.served += window_counts_.served;
+  }
+  standing_duration_ += std::min(elapsed, max_counted_window);
+  const bool is_draining =
+      standing_counts_.offered <= max_draining_utilization * standing_counts_.served;
+  return standing_duration_ >= (is_draining ? max_standing_duration : min_standing_duration);
+}
+
+void AdmissionController::adjust_rate() {
+  underused_window_count_ = least_queued_count_ > 0 ? 0 : underused_window_count_ + 1;
+  if (underused_window_count_ == 0) {
+    // The server has been busy throughout, so it has served at its capacity.
+    const double excess = to_seconds(least_delay_ - target_delay) / to_seconds(correction_time);
+    admitted_rate_ = rates_.served * std::max(1 - excess, min_rate_factor);
+  } else {
+    admitted_rate_ =
+        std::max(admitted_rate_, rates_.served) * (1 + rate_growth_step * underused_window_count_);
+  }
+  share_ =
+      admitted_rate_ >= rates_.offered ? 1 : std::max(admitted_rate_ / rates_.offered, min_share);
+  admitted_percent_ = static_cast<std::uint8_t>(std::ceil(share_ * all_percent));
+}
+
+}  // namespace waybill::rpc
