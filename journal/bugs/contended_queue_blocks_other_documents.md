@@ -18,9 +18,6 @@ A tester of this fix (a model) then starved consumers whose different values all
 whose match has an array in a field of its filter now waits in a queue without the values, and every statement yields to that queue
 (`tests/regressions/clients/queue_with_distinct_equalities_starves.py`).
 
-**Still open:** Filters with both an array field and different values of another field share that queue too, like those with bounds. A third tester
-measured waits of 2.6 to 6.4 s, against 0.24 s on commit 69cc460, which has no queues. The `arrays` case is expected to fail. The `ranges` case only
-requires an end within 9 s; its first limit of 7 s was too close to the 4.3 s that a busy host took.
-
-A later developer (a model) considered omitting only the array fields' values from the identifier, and built nothing. A statement learns which fields those are from
-its match, but the queue is on the first shard, which may have no match. That shard would have to check every subset of the fields, or be asked a second time.
+Filters with both an array field and different values of another field share that queue too, like those with bounds. A third tester
+measured waits of 2.6 to 6.4 s. No identifier can tell which filters overlap, so a look-up now returns the holder's filter. A statement whose match
+that filter does not select, which one read by key shows, writes without the lease (the `arrays` case).

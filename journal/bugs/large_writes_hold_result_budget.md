@@ -17,5 +17,5 @@ waited for the budget kept their share in the lock's queue. They now return it a
 (`tests/regressions/limits/result_budget_stays_exhausted.py`).
 
 The next tester (a model) showed that a write could then alternate between the two queues until its deadline, while small writes kept the budget
-in use. Up to 8 of the 16 shares may now stay in the lock's queue (`tests/regressions/limits/large_find_and_modify_starves.py`). More than 8 such
-writes under that load still repeat their waits; that was not tried.
+in use. Letting 8 of the 16 shares stay in the lock's queue only moved the limit to 8 such writes. A write that has waited for the budget now keeps its
+share and re-enters the lock's queue at its front, so it passes each queue once (`tests/regressions/limits/large_find_and_modify_starves.py`).

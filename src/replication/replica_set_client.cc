@@ -21,8 +21,10 @@ constexpr Duration admitted_percent_lifetime = 500ms;
 constexpr Duration latency_window = 15ms;
 constexpr Duration round_trip_lifetime = 10s;
 
-bool is_transport_failure(ErrorCode code) {
-  return code == ErrorCode::unavailable || code == ErrorCode::wrong_peer;
+// Only a handler's error has a detail.
+bool is_transport_failure(const Error& error) {
+  return (error.code == ErrorCode::unavailable && error.detail.empty()) ||
+         error.code == ErrorCode::wrong_peer;
 }
 
 bool is_role_refusal(ErrorCode code) {
@@ -131,7 +133,7 @@ Task<Status> ReplicaSetClient::call_until_answered(Call& call, MonotonicTime dea
     if (status.ok()) co_return status;
 
     Error error = merge_outcome(std::move(status).error(), outcome_unknown);
-    if (!is_role_refusal(error.code) && !is_transport_failure(error.code)) {
+    if (!is_role_refusal(error.code) && !is_transport_failure(error)) {
       // The deadline cut this attempt short, so the failure that was being retried is the cause.
       if (!previous_failure.empty() && runtime_.get_monotonic_time() >= deadline) {
         error.message = fmt::format("{}; then: {}", previous_failure, error.message);
@@ -193,7 +195,7 @@ Task<Status> ReplicaSetClient::call_each_member(Call& call, Policy policy) {
     } else if (rpc::is_shed(status.error())) {
       shed_error = std::move(status).error();
       continue;
-    } else if (is_transport_failure(status.error().code)) {
+    } else if (is_transport_failure(status.error())) {
       failure.message = std::move(status.error().message);
     } else {
       co_return status;

@@ -166,10 +166,11 @@ void Dispatcher::fill_header(const routing::RoutingTable& table, ShardId shard,
 
 bool Dispatcher::is_answer(const Error& error) { return get_significance(error) > 0; }
 
-bool Dispatcher::is_driver_retryable(RequestKind kind) const {
+bool Dispatcher::is_driver_retryable() const {
   const Request& request = context_.request;
-  return kind == RequestKind::write ? request.transaction_number.has_value()
-                                    : request.name != "getMore";
+  return context_.command->has_trait(CommandTrait::writes_documents)
+             ? request.transaction_number.has_value()
+             : request.name != "getMore";
 }
 
 bool Dispatcher::is_shard_failing(ShardId shard, const ReadSettings& settings) const {
@@ -246,8 +247,8 @@ Result<Dispatcher::Wait> Dispatcher::begin_wait(ShardId shard, ShardHealth& heal
   const bool is_refused = is_full && services.shards.has_unaffected_traffic(shard);
   // A write that the driver cannot retry is refused only before it has sent anything.
   const bool is_unstarted_write = kind == RequestKind::write && is_unstarted();
-  if (is_driver_retryable(kind) ? is_refused || services.health_monitor.is_isolated()
-                                : is_refused && is_unstarted_write) {
+  if (is_driver_retryable() ? is_refused || services.health_monitor.is_isolated()
+                            : is_refused && is_unstarted_write) {
     health.record_call(kind, attempt_start_time_, attempt_start_time_, /*is_answered=*/false);
     return make_refusal(shard, /*outcome_unknown=*/false);
   }

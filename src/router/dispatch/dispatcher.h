@@ -143,7 +143,7 @@ class Dispatcher {
                                    context_.services.runtime.get_monotonic_time());
     };
     std::optional<Result<Reply>> reply;
-    if (is_driver_retryable(kind)) {
+    if (is_driver_retryable()) {
       reply = co_await Interruptible(std::move(call), state.health.wait_for_eviction(kind));
     } else {
       reply = co_await call;
@@ -176,7 +176,7 @@ class Dispatcher {
   bool is_unstarted() const { return !has_answer_ && failure_count_ == 0; }
   bool is_refusable_by_catalog() const;
   Error make_catalog_refusal();
-  bool is_driver_retryable(RequestKind kind) const;
+  bool is_driver_retryable() const;
   // Decides the command's admission if this is its first call.
   rpc::Admission admit_call(const ShardState& state, RequestKind kind);
   Result<Wait> begin_wait(ShardId shard, ShardHealth& health, RequestKind kind);

@@ -11,6 +11,8 @@ namespace {
 constexpr int ticket_random_bits = 11;
 // A lease lasts for this many attempts like the last one.
 constexpr int attempts_per_lease = 4;
+// The filter is copied into every look-up's reply while the ticket holds a contended lease.
+constexpr std::size_t max_filter_bytes = 4 * kibibyte;
 
 // A shard that misses the request ends the lease when it expires.
 Task<> send_release(Services& services, ShardId shard, messages::ReleaseLeaseRequest request) {
@@ -24,8 +26,10 @@ Task<> send_release(Services& services, ShardId shard, messages::ReleaseLeaseReq
 
 }  // namespace
 
-ConflictTicket::ConflictTicket(Context& context, ShardId shard, std::uint64_t queue_id)
+ConflictTicket::ConflictTicket(Context& context, ShardId shard, std::uint64_t queue_id,
+                               std::string_view filter)
     : context_(context), shard_(shard) {
+  if (filter.size() <= max_filter_bytes) filter_ = filter;
   Runtime& runtime = context.services.runtime;
   const std::uint64_t time_us = runtime.get_wall_time().time_since_epoch() / 1us;
   ticket_.set_queue_id(queue_id);
@@ -68,6 +72,7 @@ Task<bool> ConflictTicket::wait_for_lease(std::string key, Duration attempt_dura
   }
   messages::AcquireLeaseRequest request;
   *request.mutable_ticket() = ticket_;
+  request.set_filter(filter_);
   has_lease_ = false;
   bool has_advanced = false;
   while (!has_lease_) {

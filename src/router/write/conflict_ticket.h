@@ -9,7 +9,7 @@ namespace waybill::router {
 // releases the lease.
 class ConflictTicket {
  public:
-  ConflictTicket(Context& context, ShardId shard, std::uint64_t queue_id);
+  ConflictTicket(Context& context, ShardId shard, std::uint64_t queue_id, std::string_view filter);
   ConflictTicket(const ConflictTicket&) = delete;
   ConflictTicket& operator=(const ConflictTicket&) = delete;
   ~ConflictTicket();
@@ -33,6 +33,8 @@ class ConflictTicket {
   Context& context_;
   ShardId shard_;
   messages::QueueTicket ticket_;
+  // Empty if it is large.
+  std::string filter_;
   bool has_lease_ = false;
   // The best match of the last attempts, and when it may be written without the lease.
   std::string key_;

@@ -5,6 +5,7 @@
 
 #include "document/json.h"
 #include "messages/write_error.h"
+#include "router/evaluation.h"
 #include "router/read/key_windows.h"
 #include "router/write/statement_encoding.h"
 
@@ -87,6 +88,8 @@ class KeylessAttempt {
   bool retain_search(const ShardPart& part, const messages::LocateReply& reply);
   // Prefers a shard whose queue is contended, and otherwise the first.
   void select_queue_shard(ShardId shard, const messages::LocateReply& reply);
+  // False only if candidate_ still matches this statement, and no holder of a contended lease.
+  Task<bool> is_candidate_contended();
   // Ends the attempt. Writes of the statement's queue that complete meanwhile are progress.
   Task<> wait_for_turn(std::string_view conflict_reason);
   void set_target(const IntervalSet& intervals, messages::Statement& message);
@@ -109,6 +112,8 @@ class KeylessAttempt {
   // The shard in whose queue the statement would wait.
   std::optional<ShardId> queue_shard_;
   bool is_contended_ = false;
+  // See LocateReply.holder_filters.
+  std::vector<std::string> holder_filters_;
   // The match with the lowest sort key so far.
   std::optional<messages::LocateReply> candidate_;
   // Such as a hint that names no index. It is the result only if no shard has a recorded one.
@@ -159,8 +164,14 @@ Task<Status> KeylessAttempt::run_attempt() {
   }
   if (is_contended_ && candidate_ &&
       (!state_.ticket || !state_.ticket->may_write(candidate_->key()))) {
-    co_await wait_for_turn("an earlier write is waiting for the same documents");
-    co_return {};
+    if (co_await is_candidate_contended()) {
+      co_await wait_for_turn("an earlier write is waiting for the same documents");
+      co_return {};
+    }
+    // A shard that has gained its first range meanwhile was not asked.
+    if (view_.table->get_position() != position_) co_return {};
+    // A lost document is no reason to wait for that holder either.
+    queue_shard_.reset();
   }
 
   messages::WriteRequest request;
@@ -293,9 +304,36 @@ bool KeylessAttempt::retain_search(const ShardPart& part, const messages::Locate
 }
 
 void KeylessAttempt::select_queue_shard(ShardId shard, const messages::LocateReply& reply) {
+  holder_filters_.insert(holder_filters_.end(), reply.holder_filters().begin(),
+                         reply.holder_filters().end());
+  if (reply.is_contended() && reply.holder_filters().empty()) holder_filters_.emplace_back();
   if (!reply.has_is_contended() || is_contended_) return;
   is_contended_ = reply.is_contended();
   if (is_contended_ || !queue_shard_) queue_shard_ = shard;
+}
+
+Task<bool> KeylessAttempt::is_candidate_contended() {
+  for (const std::string& filter : holder_filters_) {
+    if (filter.empty() || filter == statement_.filter.bytes() ||
+        statement_.filter.bytes().size() > max_inline_bytes) {
+      co_return true;
+    }
+    const ShardId shard = view_.table->find_owner(candidate_->key());
+    messages::GetRequest request;
+    dispatcher_.fill_header(*view_.table, shard, *request.mutable_header());
+    request.add_keys(candidate_->key());
+    document::Builder difference;
+    difference.begin_array("$and").append_document("", statement_.filter).end_nested();
+    difference.begin_array("$nor").append_document("", DocumentView(filter)).end_nested();
+    request.set_filter(difference.finish());
+    request.mutable_let_variables()->assign(get_optional_bytes(command_.let_variables));
+    document::Builder projection;
+    request.set_projection(projection.append_int32("_id", 1).finish());
+    const Result<messages::GetReply> reply =
+        co_await dispatcher_.call_primary(messages::shard_methods::get_documents, shard, request);
+    if (!reply.ok() || reply->documents_size() != 1 || reply->documents(0).empty()) co_return true;
+  }
+  co_return false;
 }
 
 Task<> KeylessAttempt::wait_for_turn(std::string_view conflict_reason) {
@@ -304,7 +342,8 @@ Task<> KeylessAttempt::wait_for_turn(std::string_view conflict_reason) {
   if (queue_shard_) {
     if (!state_.ticket) {
       const bool has_array = candidate_ && candidate_->has_array_field();
-      state_.ticket.emplace(context_, *queue_shard_, has_array ? array_queue_id_ : queue_id_);
+      state_.ticket.emplace(context_, *queue_shard_, has_array ? array_queue_id_ : queue_id_,
+                            statement_.filter.bytes());
     }
     has_advanced = co_await state_.ticket->wait_for_lease(
         candidate_ ? candidate_->key() : std::string(),

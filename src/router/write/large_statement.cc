@@ -1,8 +1,10 @@
 #include "router/write/large_statement.h"
 
+#include "document/builder.h"
 #include "document/validation.h"
 #include "document/value.h"
 #include "query/key_selection.h"
+#include "router/dispatch/dispatcher.h"
 #include "router/evaluation.h"
 #include "router/write/write_command.h"
 #include "runtime/task_group.h"
@@ -11,12 +13,13 @@ namespace waybill::router {
 namespace {
 
 // The statement is targeted again after its wait, so a wrong result costs only memory.
-std::optional<ShardId> predict_owner(const WriteStatement& statement, const CollectionView& view) {
+std::optional<std::string> predict_key(const WriteStatement& statement,
+                                       const CollectionView& view) {
   if (statement.kind == messages::STATEMENT_KIND_INSERT) {
-    const Result<std::string> key = view.pattern->extract_shard_key(statement.document);
-    if (key.ok()) return view.table->find_owner(*key);
-  } else if (const auto point = query::select_point_key(statement.filter, *view.pattern)) {
-    return view.table->find_owner(point->key);
+    Result<std::string> key = view.pattern->extract_shard_key(statement.document);
+    if (key.ok()) return *std::move(key);
+  } else if (auto point = query::select_point_key(statement.filter, *view.pattern)) {
+    return std::move(point->key);
   }
   return std::nullopt;
 }
@@ -25,15 +28,34 @@ std::optional<ShardId> predict_owner(const WriteStatement& statement, const Coll
 
 Task<Result<LargeStatementQueues::Permit>> LargeStatementQueues::acquire_permit(
     const WriteStatement& statement, const CollectionView& view, MonotonicTime deadline) {
-  const std::optional<ShardId> shard = predict_owner(statement, view);
-  ShardState* state = shard ? shards_.find_shard(*shard) : nullptr;
+  const std::optional<std::string> key = predict_key(statement, view);
+  if (!key) co_return Permit();
+  const ShardId shard = view.table->find_owner(*key);
+  ShardState* state = shards_.find_shard(shard);
   if (state == nullptr || state->health.is_stalled(RequestKind::write)) co_return Permit();
-  Mutex& mutex = mutexes_.try_emplace(*shard, runtime_).first->second;
+  Mutex& mutex = mutexes_.try_emplace(shard, runtime_).first->second;
   Permit permit = co_await run_with_deadline(runtime_, mutex.lock(), deadline);
   if (permit) co_return std::move(permit);
   co_return make_error(ErrorCode::overloaded,
                        "a write of {} bytes waited for earlier large writes until its deadline",
                        statement.document.bytes().size());
+}
+
+Task<Status> wait_until_unfenced(Dispatcher& dispatcher, const WriteStatement& statement,
+                                 const CollectionView& view) {
+  std::optional<std::string> key = predict_key(statement, view);
+  if (!key) co_return Status();
+  const ShardId shard = view.table->find_owner(*key);
+  messages::GetRequest request;
+  dispatcher.fill_header(*view.table, shard, *request.mutable_header());
+  request.add_keys(*std::move(key));
+  document::Builder projection;
+  request.set_projection(projection.append_int32("_id", 1).finish());
+  Result<messages::GetReply> reply =
+      co_await dispatcher.call_primary(messages::shard_methods::get_documents, shard, request);
+  // The write itself reports an error of the document.
+  if (reply.ok() || !is_internal_code(reply.error().code)) co_return Status();
+  co_return std::move(reply).error();
 }
 
 Task<> copy_large_document(Runtime& runtime, WriteCommand& command, std::size_t index) {

@@ -9,11 +9,13 @@
 
 namespace waybill::router {
 
+class Dispatcher;
 struct WriteCommand;
 struct WriteStatement;
 
 // A shard commits large writes one at a time. So a router sends it one at a time, and the others
-// wait here, where they hold no copy of their document and no memory of the shard.
+// wait here, where they hold no copy of their document and no memory of the shard. The holder
+// of a permit does not wait at a fence: the shard refuses it, and it waits without the permit.
 class LargeStatementQueues {
  public:
   using Permit = std::optional<Mutex::Lock>;
@@ -31,6 +33,11 @@ class LargeStatementQueues {
   ShardDirectory& shards_;
   std::map<ShardId, Mutex> mutexes_;
 };
+
+// Waits, through a small read, until the statement's key is not fenced. Fails with the error of
+// that attempt.
+Task<Status> wait_until_unfenced(Dispatcher& dispatcher, const WriteStatement& statement,
+                                 const CollectionView& view);
 
 // Sets WriteStatement::document_copy, and uses the loop for no more than a quantum at a time.
 Task<> copy_large_document(Runtime& runtime, WriteCommand& command, std::size_t index);

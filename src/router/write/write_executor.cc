@@ -130,6 +130,7 @@ class WriteExecutor {
   messages::ErrorSizeLimit error_size_limit_;
   // Set once the first pending statement, if it is large, has waited for its turn.
   std::optional<LargeStatementQueues::Permit> large_permit_;
+  bool was_large_statement_refused_ = false;
   // Of the first pending statement.
   KeylessState keyless_state_;
   std::optional<ScopedCount> key_write_count_;
@@ -154,9 +155,13 @@ Task<Status> WriteExecutor::run_rounds() {
     }
     CO_ASSIGN_OR_RETURN(ShardBatches batches, plan_round(view));
     if (batches.size() == 1) {
-      const ShardBatch& batch = batches.front();
+      ShardBatch& batch = batches.front();
+      const bool has_permit = large_permit_ && *large_permit_;
+      if (has_permit) batch.request.mutable_header()->set_skips_queue(true);
       Result<messages::WriteReply> reply = co_await dispatcher_.call_primary(
           messages::shard_methods::write_documents, batch.shard, batch.request);
+      was_large_statement_refused_ = has_permit && !reply.ok() && !reply.error().outcome_unknown;
+      if (was_large_statement_refused_) large_permit_.reset();
       if (accept_reply(batch, std::move(reply))) dispatcher_.record_progress();
     } else if (!batches.empty()) {
       co_await send_batches(batches);
@@ -172,12 +177,24 @@ Task<Status> WriteExecutor::run_rounds() {
 Task<Status> WriteExecutor::prepare_large_statement(const CollectionView& view) {
   Services& services = context_.services;
   if (!large_permit_) {
+    if (was_large_statement_refused_) {
+      Status status = co_await wait_until_unfenced(dispatcher_,
+                                                   command_.statements[first_pending_index_], view);
+      if (!status.ok()) {
+        dispatcher_.record_failure(std::move(status).error());
+        co_return {};
+      }
+    }
     CO_ASSIGN_OR_RETURN(
         LargeStatementQueues::Permit permit,
         co_await services.large_statements.acquire_permit(command_.statements[first_pending_index_],
                                                           view, context_.get_deadline()));
     large_permit_.emplace(std::move(permit));
-    dispatcher_.record_progress();
+    if (was_large_statement_refused_) {
+      dispatcher_.exclude_attempt_time();
+    } else {
+      dispatcher_.record_progress();
+    }
   }
   co_await copy_large_document(services.runtime, command_, first_pending_index_);
   co_return {};

@@ -168,7 +168,11 @@ Error OwnershipCheck::describe_refusal(Verdict verdict, const messages::RequestH
         catalog_.find_latest_collection(IncarnationId{incarnation})->schema->name);
   }
   if (verdict == Verdict::fenced) {
-    return make_error(ErrorCode::unavailable, "a key of incarnation {} is fenced", incarnation);
+    Error error =
+        make_error(ErrorCode::unavailable, "a key of incarnation {} is fenced", incarnation);
+    // Any detail keeps the ReplicaSetClient from repeating the request.
+    if (header.skips_queue()) error.detail = "fenced";
+    return error;
   }
   return make_error(ErrorCode::internal_error,
                     "a key is not owned at shard version {} of incarnation {}",

@@ -130,8 +130,11 @@ Task<Result<messages::LocateReply>> search_document(WriteCommand& command,
   }
   CO_RETURN_IF_ERROR(co_await command.wait_for_commit());
   search.add_profile(*reply);
-  reply->set_is_contended(context.conflict_queues.is_contended(request.queue_id()) ||
-                          context.conflict_queues.is_contended(request.array_queue_id()));
+  for (const std::uint64_t queue_id : {request.queue_id(), request.array_queue_id()}) {
+    const std::string* filter = context.conflict_queues.find_contended_filter(queue_id);
+    if (filter != nullptr) reply->add_holder_filters(*filter);
+  }
+  reply->set_is_contended(!reply->holder_filters().empty());
   reply->set_operation_time(to_underlying(context.replica.get_applied_time()));
   co_return *std::move(reply);
 }

@@ -27,6 +27,7 @@ Task<messages::AcquireLeaseReply> ConflictQueues::acquire_lease(
     const bool is_holder = queue.holder_number == number;
     if (is_holder || (is_first && now >= queue.lease_end_time)) {
       queue.holder_number = number;
+      queue.holder_filter = request.filter();
       queue.lease_end_time = now + request.lease_ms() * 1ms;
       queue.has_holder_lost = is_holder;
       reply.set_has_lease(true);
@@ -50,10 +51,13 @@ void ConflictQueues::release_lease(const messages::ReleaseLeaseRequest& request)
   queue.notify_first_waiter();
 }
 
-bool ConflictQueues::is_contended(std::uint64_t queue_id) const {
+const std::string* ConflictQueues::find_contended_filter(std::uint64_t queue_id) const {
   const auto found = queues_.find(queue_id);
-  return found != queues_.end() && found->second.has_holder_lost &&
-         runtime_.get_monotonic_time() < found->second.lease_end_time;
+  if (found == queues_.end()) return nullptr;
+  const Queue& queue = found->second;
+  const bool is_contended =
+      queue.has_holder_lost && runtime_.get_monotonic_time() < queue.lease_end_time;
+  return is_contended ? &queue.holder_filter : nullptr;
 }
 
 void ConflictQueues::remove_unused_queues() {

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <string>
 
 #include "messages/conflict_queue.pb.h"
 #include "runtime/condition.h"
@@ -15,8 +16,9 @@ class ConflictQueues {
 
   Task<messages::AcquireLeaseReply> acquire_lease(const messages::AcquireLeaseRequest& request);
   void release_lease(const messages::ReleaseLeaseRequest& request);
-  // True if the holder of the queue's lease has lost a document since it acquired the lease.
-  bool is_contended(std::uint64_t queue_id) const;
+  // Returns the filter of the lease's holder if that has lost a document since it acquired the
+  // lease, and otherwise null.
+  const std::string* find_contended_filter(std::uint64_t queue_id) const;
 
  private:
   struct Queue {
@@ -27,6 +29,7 @@ class ConflictQueues {
     // By ticket number.
     std::multimap<std::uint64_t, Condition*> waiters;
     std::uint64_t holder_number = 0;
+    std::string holder_filter;
     // The lease is free from this time on.
     MonotonicTime lease_end_time = MonotonicTime::min();
     bool has_holder_lost = false;

@@ -65,15 +65,15 @@ TEST_F(ConflictQueuesTest, GrantsTheLeaseInTheOrderOfTicketsAndSkipsCancelledOne
 
 TEST_F(ConflictQueuesTest, IsContendedFromTheHoldersLossUntilItsLeaseExpires) {
   ASSERT_TRUE(runtime_.run_task(acquire_lease(1)).has_lease());
-  EXPECT_FALSE(queues_.is_contended(queue_id));
+  EXPECT_FALSE(queues_.find_contended_filter(queue_id) != nullptr);
   ASSERT_TRUE(runtime_.run_task(acquire_lease(1)).has_lease());
   for (int second = 0; second < 2; ++second) {
     const messages::AcquireLeaseReply reply = runtime_.run_task(acquire_lease(2));
     EXPECT_FALSE(reply.has_lease() || reply.has_advanced());
-    EXPECT_TRUE(queues_.is_contended(queue_id));
+    EXPECT_TRUE(queues_.find_contended_filter(queue_id) != nullptr);
   }
   EXPECT_TRUE(runtime_.run_task(acquire_lease(2)).has_lease());
-  EXPECT_FALSE(queues_.is_contended(queue_id));
+  EXPECT_FALSE(queues_.find_contended_filter(queue_id) != nullptr);
 }
 
 }  // namespace

@@ -1,7 +1,5 @@
 #include "shard/write/document_writer.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include "document/builder.h"
 #include "document/json.h"
 #include "query/work_budget.h"
@@ -26,10 +24,6 @@ struct WriteInput {
   HybridTime timestamp{};
   std::int64_t date_ms = 0;
 };
-
-// Half of the result budget. Permits in the queue of the size lock delay smaller writes, but a
-// write that returns its permit may find the budget taken again.
-constexpr int max_queued_permit_count = 8;
 
 struct PreparedWrite {
   DocumentChange get_change(const WriteInput& input) const {
@@ -206,11 +200,12 @@ class DeferredWrite final : public WriteBatch::Preparation {
     if (get_work_class(runtime) == WorkClass::point) set_work_class(runtime, WorkClass::bulk);
     CO_RETURN_IF_ERROR(co_await acquire_size_lock(deadline));
     const CompiledStatement* statement = attempt_->input.statement.get();
-    while (statement != nullptr && statement->returns_document() && !result_permit_) {
+    const bool needs_permit = statement != nullptr && statement->returns_document();
+    if (needs_permit && !result_permit_) {
       result_permit_ = state_.result_budget.try_acquire(work_sizes::batch_bytes);
-      if (result_permit_) break;
+    }
+    if (needs_permit && !result_permit_) {
       // A router that reads no replies exhausts the budget, which must not stop other writes.
-      const bool had_size_lock = size_lock_.has_value();
       size_lock_.reset();
       result_permit_ = co_await run_with_deadline(
           runtime, state_.result_budget.acquire(work_sizes::batch_bytes), deadline);
@@ -218,14 +213,8 @@ class DeferredWrite final : public WriteBatch::Preparation {
         co_return make_error(ErrorCode::overloaded,
                              "a write waited for earlier large results until its deadline");
       }
-      if (had_size_lock && state_.queued_permit_count >= max_queued_permit_count)
-        result_permit_.reset();
-      const int permit_count = result_permit_ ? 1 : 0;
-      state_.queued_permit_count += permit_count;
-      const absl::Cleanup leave_queue = [&state = state_, permit_count] {
-        state.queued_permit_count -= permit_count;
-      };
-      CO_RETURN_IF_ERROR(co_await acquire_size_lock(deadline));
+      // It has passed the lock's queue, in which its permit would delay smaller writes.
+      CO_RETURN_IF_ERROR(co_await acquire_size_lock(deadline, /*has_priority=*/true));
     }
     Result<PreparedWrite> write = co_await run_in_background(
         runtime, ThreadPool::compute,
@@ -258,12 +247,14 @@ class DeferredWrite final : public WriteBatch::Preparation {
   };
 
   // One large write at a time bounds their memory and their share of the log.
-  Task<Status> acquire_size_lock(MonotonicTime deadline) {
+  Task<Status> acquire_size_lock(MonotonicTime deadline, bool has_priority = false) {
     if (get_input_bytes(attempt_->input) <= context_.options.slice_bytes) co_return Status();
     // A client's write keeps its lock behind a fence, which a re-keying lifts only after its own.
     const bool is_copy = attempt_->input.rules.put_kind == MutationKind::put_uncached;
-    if (!size_lock_)
-      size_lock_.emplace(state_.key_locks, concatenate_key(fragment_tag, is_copy ? "copy" : ""));
+    if (!size_lock_) {
+      size_lock_.emplace(state_.key_locks, concatenate_key(fragment_tag, is_copy ? "copy" : ""),
+                         has_priority);
+    }
     co_return co_await size_lock_->wait_until_granted(deadline);
   }
 

@@ -36,8 +36,6 @@ class DocumentWriter {
     // Bounds the large documents that writes return, while they wait for their log entries and
     // until they are sent.
     storage::LoadBudget result_budget;
-    // The permits of result_budget whose holders wait for the size lock.
-    int queued_permit_count = 0;
   };
 
   DocumentWriter(Runtime& runtime, Statistics& statistics)

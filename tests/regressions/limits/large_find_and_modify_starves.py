@@ -6,10 +6,12 @@ findAndModify on another such document returns its share of the budget to queue 
 the budget taken, and starts again, while later updates overtake it.
 
 Expected: it passes the lock's queue at most twice, and succeeds.
+With `many`, 24 clients run such a findAndModify, more than the budget has shares.
 --control omits the findAndModify load on small documents.
 """
 
 import os
+import sys
 import threading
 import time
 
@@ -19,7 +21,7 @@ from pymongo.errors import PyMongoError
 
 SMALL_CLIENT_COUNT = 0 if IS_CONTROL else 64
 UPDATE_CLIENT_COUNT = 8
-MEASURED_CLIENT_COUNT = 1
+MEASURED_CLIENT_COUNT = 24 if "many" in sys.argv else 1
 MAX_OVERTAKING_COUNT = 4 * UPDATE_CLIENT_COUNT
 UPDATE = {"$inc": {"count": 1}}
 SUM = {"input": {"$range": [0, 100_000]}, "initialValue": 0, "in": {"$add": ["$$value", "$$this"]}}
