@@ -57,6 +57,11 @@ class Pacer {
   bool is_paced() const { return is_paced_; }
   // How long the nodes that this one calls may leave its requests unread.
   Duration get_allowed_delay() const { return is_paced_ && has_clients_ ? period_ : Duration(); }
+  // Whether the loop reads replies only at ticks and halfway between them. A router's replies come
+  // from many shards, one at a time, and each wake-up would cost both ends more than the message.
+  // A member's come from its peers, and every waiting request needs them. See
+  // journal/reply_polling.md.
+  bool should_poll_replies() const { return is_paced_ && has_clients_; }
   bool is_busy() const { return is_busy_; }
   // Whether the loop leaves new requests unread until the next tick.
   bool should_wait_for_tick(MonotonicTime now) const { return is_paced_ && now >= resume_time_; }

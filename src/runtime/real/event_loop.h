@@ -47,6 +47,9 @@ class EventLoop {
   // descriptor must have been added, and must no longer be urgent when it is removed.
   void add_urgent_descriptor(int descriptor, std::uint32_t events, Pollable& owner);
   void remove_urgent_descriptor(int descriptor);
+  // More of a large message is about to arrive on an urgent descriptor, so the next wait ends as
+  // soon as it does, even if the loop polls its replies.
+  void expect_input() { expects_input_ = true; }
   // Also discards the owner's events that were polled but not yet dispatched.
   void remove_descriptor(int descriptor, Pollable& owner, bool is_bulk = false);
   // Owners with priority go first, so that other nodes work while this one sends its replies.
@@ -128,6 +131,7 @@ class EventLoop {
   std::span<epoll_event> pending_events_;
   // True if the last poll returned as many events as it asked for.
   bool is_saturated_ = false;
+  bool expects_input_ = false;
   bool is_transfer_phase_ = false;
   Duration transfer_time_{};
   std::map<int, Pollable*> priority_owners_;

@@ -243,6 +243,7 @@ bool SocketStream::receive_some_input() {
     is_handshaking_ = false;
     total_bytes += *count;
     has_large_input_ = total_bytes >= large_transfer_bytes / 2;
+    if (has_large_input_ && is_urgent_) environment_.loop.expect_input();
     const bool is_alive = reserved.empty() ? deliver_data({environment_.read_buffer.data(), *count})
                                            : deliver_reserved_input(*count);
     if (!is_alive) return false;
