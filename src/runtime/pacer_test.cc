@@ -40,8 +40,10 @@ TEST_F(PacerTest, PacesAnOpenLoopUntilItsRateFalls) {
   run_open_loop();
   EXPECT_EQ(pacer_.get_allowed_delay(), period);
   EXPECT_GT(pacer_.get_commit_interval(), 2 * period);
+  EXPECT_TRUE(pacer_.should_poll_replies());
   run_clients(100, 2ms, 300ms);
   EXPECT_FALSE(pacer_.is_paced());
+  EXPECT_FALSE(pacer_.should_poll_replies());
   EXPECT_EQ(pacer_.get_commit_interval(), Duration());
 }
 
@@ -57,6 +59,7 @@ TEST_F(PacerTest, MemberTicksAsOftenAsItsRoutersAllow) {
   }
   EXPECT_TRUE(pacer_.is_paced());
   EXPECT_EQ(pacer_.get_period(), 1ms);
+  EXPECT_FALSE(pacer_.should_poll_replies());
   EXPECT_EQ(pacer_.get_allowed_delay(), Duration());
 }
 
