@@ -42,7 +42,7 @@ async function sendHello(oldest, newest, clusterVersion = 1) {
 test('a later release is accepted with the newest common version', async () => {
   const { kind, body } = await sendHello(2, 100);
   assert.equal(kind, frameKinds.acceptance);
-  assert.deepEqual([...body], [1 << 3, 3, ...encodeSmallInteger(100, 1)]);
+  assert.deepEqual([...body], [1 << 3, 4, ...encodeSmallInteger(100, 1)]);
 });
 
 test('a release that lacks the cluster version is refused', async () => {
@@ -59,6 +59,6 @@ for (const [oldest, newest, range] of [
   test(`a release with versions ${range} is refused with both ranges`, async () => {
     const { kind, body } = await sendHello(oldest, newest);
     assert.equal(kind, frameKinds.refusal);
-    assert.match(`${body}`, new RegExp(`versions 3 to 3, but tester supports ${range}`));
+    assert.match(`${body}`, new RegExp(`versions 3 to 4, but tester supports ${range}`));
   });
 }
