@@ -9,6 +9,7 @@ The files describe the code at the time of the decision. [bugs/](bugs) has one w
 - [Work classes, quanta and large messages](scheduler.md)
 - [io_uring for sockets and the log](io_uring.md)
 - [Batching that spends the latency budget](pacing.md)
+- [Routers poll their replies](reply_polling.md)
 - [How nodes that share CPUs take turns](shared_cpus.md)
 - [Scans, batches and large documents](large_messages.md)
 - [Congested links](congested_links.md)
@@ -112,6 +113,7 @@ The files describe the code at the time of the decision. [bugs/](bugs) has one w
 - [The fewest CPUs: results and what is still missing](fewest_cpus.md)
 - [The tail at 70% load](tail_latency.md)
 - [The peak on separate machines](multi_host.md)
+- [Where the time goes at the full size](where_the_time_goes.md)
 - [Performance before release b21c06d](performance_with_leases.md)
 - [Measurements before release b21c06d](release_measurements.md)
 - [Stalls and overload before commit b21c06d](stall_measurements.md)
