@@ -182,17 +182,20 @@ export class Trial {
   }
 
   /**
-   * Returns the main job's figures. No case allows an error.
-   * @param {{isUnaffected?: boolean, maxStallMs?: number, allowsElection?: boolean}} targets
+   * Returns the main job's figures. Only a case that exceeds the capacity allows errors: code 462.
+   * @param {{isUnaffected?: boolean, maxStallMs?: number, allowsElection?: boolean, isOverloaded?: boolean}} targets
    * @returns {Figure[]}
    */
-  getMainFigures({ isUnaffected, maxStallMs, allowsElection }) {
+  getMainFigures({ isUnaffected, maxStallMs, allowsElection, isOverloaded }) {
     /** @type {(name: string, max: number) => Omit<Figure, 'name'>} */
     const getP99 = (name, max) => ({
       value: this.getLatencyMs(name, 'p99'),
       max: isUnaffected ? max : undefined,
     });
     const { errors = 0, failed_verifications: failedVerifications = 0 } = this.report.totals;
+    const refusalCount = isOverloaded
+      ? (this.report.errors_by_code.IngressRequestRateLimitExceeded ?? 0)
+      : 0;
     const stallMs = Math.max(
       ...['all_reads', 'all_writes'].map((name) => this.getLatencyMs(name, 'max')),
     );
@@ -200,7 +203,7 @@ export class Trial {
       { name: 'read_p99_ms', ...getP99('all_reads', readTargetMs) },
       { name: 'write_p99_ms', ...getP99('all_writes', writeTargetMs) },
       { name: 'stall_ms', value: stallMs, max: maxStallMs },
-      { name: 'errors', value: errors + failedVerifications, max: 0 },
+      { name: 'errors', value: errors - refusalCount + failedVerifications, max: 0 },
       { name: 'elections', value: this.electionCount, max: allowsElection ? undefined : 0 },
       { name: 'stolen_cores', value: this.#stolenCoreCount },
     ];

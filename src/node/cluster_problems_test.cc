@@ -37,6 +37,12 @@ class ClusterProblemsTest : public testing::Test {
   messages::ListShardsReply catalog_;
 };
 
+TEST_F(ClusterProblemsTest, ShedLoadIsAWarning) {
+  reports_[3].status->set_shed_percent(40);
+  EXPECT_THAT(find(),
+              ElementsAre(FieldsAre(false, HasSubstr("shard0-0 is overloaded, and sheds 40%"))));
+}
+
 TEST_F(ClusterProblemsTest, LostFollowerIsWarningAndLostPrimaryIsCritical) {
   EXPECT_THAT(find(), IsEmpty());
   reports_[1].status = Error{ErrorCode::timeout, "no reply"};

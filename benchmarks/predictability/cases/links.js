@@ -40,8 +40,9 @@ async function createMovableRange(trial, mebibytes, donor = 'shard1', recipient 
  * Returns the figures of a fault from faultStart to faultEnd. The main job has recovered at the
  * first of three seconds in which 99% of the shard's writes take at most 100 ms.
  * @param {Trial} trial
+ * @param {{isOverloaded?: boolean}} [options]
  */
-async function measureRecovery(trial) {
+async function measureRecovery(trial, { isOverloaded } = {}) {
   await trial.waitUntilSecond(runEnd);
   await trial.finishMainJob();
   const isHealthy = (/** @type {number} */ second) =>
@@ -51,7 +52,7 @@ async function measureRecovery(trial) {
   const value = second + 3 <= runEnd ? second - faultEnd : Infinity;
   return [
     { name: 'recovery_s', value, max: maxRecoverySeconds },
-    ...trial.getMainFigures({ maxStallMs: 3000 }),
+    ...trial.getMainFigures({ maxStallMs: 3000, isOverloaded }),
   ];
 }
 
@@ -78,7 +79,7 @@ async function reduceBandwidth(trial, matches, { startMove, remainingShare = 2 /
   await trial.waitUntilSecond(faultEnd);
   await links.setRate(usedRate / linkUse);
   return [
-    ...(await measureRecovery(trial)),
+    ...(await measureRecovery(trial, { isOverloaded: true })),
     { name: 'used_mbit_s', value: usedRate / 1e6, min: 1 },
   ];
 }

@@ -76,7 +76,8 @@ class SocketListener final : public Listener {
       SocketAddress peer;
       FileDescriptor socket(
           ::accept4(socket_.get(), peer.get(), &peer.size, SOCK_NONBLOCK | SOCK_CLOEXEC));
-      if (socket.is_open() && channel_ == Channel::client && !queue.observe_socket(socket.get())) {
+      if (socket.is_open() && channel_ == Channel::client &&
+          !queue.observe_socket(socket.get(), runtime.get_monotonic_time())) {
         co_await yield_if_needed(runtime);
       } else if (socket.is_open()) {
         auto stream = std::make_unique<SocketStream>(environment_, std::move(socket),
