@@ -103,10 +103,13 @@ std::string encode_record_slice(const Entry& entry, std::uint64_t salt, std::siz
   return slice;
 }
 
+std::optional<LogIndex> peek_record_index(std::string_view bytes) {
+  if (bytes.size() < record_header_bytes) return std::nullopt;
+  return load_little_endian<LogIndex>(bytes.data() + 16);
+}
+
 std::optional<HybridTime> peek_record_time(std::string_view bytes, LogIndex index) {
-  if (bytes.size() < record_header_bytes ||
-      load_little_endian<LogIndex>(bytes.data() + 16) != index)
-    return std::nullopt;
+  if (peek_record_index(bytes) != index) return std::nullopt;
   return load_little_endian<HybridTime>(bytes.data() + 32);
 }
 

@@ -76,6 +76,8 @@ std::string encode_record_slice(const Entry& entry, std::uint64_t salt, std::siz
 // Returns the time in the record header that starts `bytes`, or nullopt if it is not one of
 // `index`. The checksum is not verified.
 std::optional<HybridTime> peek_record_time(std::string_view bytes, LogIndex index);
+// The index in the record header at the start of `bytes`, which may be invalid.
+std::optional<LogIndex> peek_record_index(std::string_view bytes);
 
 // Iterates over the valid, consecutive records at the start of a byte range.
 class RecordReader {

@@ -53,10 +53,10 @@ Task<Result<std::shared_ptr<Log>>> Log::open(Runtime& runtime, const Options& op
                           runtime, ThreadPool::log, [&file_system, directory, anchor, options] {
                             return recover_log(file_system, directory, anchor, options);
                           }));
-  if (recovered.discarded_entry_count > 0) {
+  if (recovered.last_discarded_entry.index > recovered.last_position.index) {
     WAYBILL_LOG(runtime, warning, "log_damaged",
-                "discarded {} entries that do not continue from index {}",
-                recovered.discarded_entry_count, recovered.last_position.index);
+                "discarded the entries up to index {}, which do not continue from index {}",
+                recovered.last_discarded_entry.index, recovered.last_position.index);
   }
   co_return std::make_shared<Log>(runtime, options, std::move(ballast), std::move(directory),
                                   std::move(recovered), std::move(handle_sync));

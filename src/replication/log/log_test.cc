@@ -112,6 +112,7 @@ TEST_P(LogTest, PowerLossAtEveryOperationKeepsDurableEntriesAndMixesNoTerms) {
     const TermIndex& term_index = log_->get_term_index();
     ASSERT_TRUE(term_index.contains(durable)) << "operation_count=" << operation_count;
     EXPECT_EQ(term_index.find_term(12).value_or(Term{1}), term_index.get_last_id().term);
+    EXPECT_EQ(log_->get_last_discarded_entry().index, 0) << "operation_count=" << operation_count;
     expect_intact_entries();
     runtime_->crash();
   }
@@ -216,6 +217,24 @@ TEST_P(LogTest, DamageKeepsTheRunThatContinuesTheStore) {
   get_disk().restore_image("/data", image);
   ASSERT_TRUE(restart().ok());
   EXPECT_EQ(log_->get_last_index(), 1);
+}
+
+TEST_P(LogTest, LaterBatchesOfASegmentTellDamageFromATornWrite) {
+  options_.min_segment_bytes = 32 * kibibyte;
+  ASSERT_TRUE(restart().ok());
+  for (LogIndex index = 1; index <= 4; ++index) {
+    append_entries(index, index, 1);
+    wait_for_sync();
+  }
+  const auto image = get_disk().capture_image("/data");
+  for (const auto& [damaged_index, discarded_index] : {std::pair(2, 4), {4, 0}}) {
+    get_disk().restore_image("/data", image);
+    get_disk().corrupt_byte("/data/log/00000000000000000001.segment",
+                            (damaged_index - 1) * direct_io_alignment + 100);
+    ASSERT_TRUE(restart().ok());
+    EXPECT_EQ(log_->get_last_index(), damaged_index - 1);
+    EXPECT_EQ(log_->get_last_discarded_entry().index, discarded_index);
+  }
 }
 
 TEST_P(LogTest, LogThatDoesNotContinueTheStoreIsDiscarded) {

@@ -8,6 +8,27 @@
 namespace waybill::replication {
 namespace {
 
+// Returns the last intact entry after the invalid record at `offset`, or zero if a torn write
+// explains those entries. Only a file's last batch can be torn, so it explains them unless they are
+// of two batches, which padding separates.
+EntryId find_entry_beyond_damage(std::string_view file_bytes, std::uint64_t offset,
+                                 const Segment& segment) {
+  EntryId last_entry;
+  bool has_two_batches = false;
+  while ((offset = align_to_block(offset + 1)) < file_bytes.size()) {
+    const std::string_view bytes = file_bytes.substr(offset);
+    const std::optional<LogIndex> index = peek_record_index(bytes);
+    if (!index || *index <= segment.last_index) continue;
+    RecordReader reader(bytes, offset, segment.header.salt, *index);
+    while (const std::optional<Record> record = reader.read_record()) {
+      has_two_batches |= reader.get_end_offset() - record->get_size() != offset;
+      offset = reader.get_end_offset();
+      last_entry = to_entry_id(record->position);
+    }
+  }
+  return has_two_batches ? last_entry : EntryId();
+}
+
 // Adds the file's records to the last of `runs` if they continue it, and otherwise to a new run.
 Status scan_segment(FileSystem& file_system, const std::string& directory, Segment segment,
                     const Options& options, std::vector<RecoveredLog>& runs) {
@@ -25,6 +46,7 @@ Status scan_segment(FileSystem& file_system, const std::string& directory, Segme
     run.term_index.append_record(*record);
     run.last_position = record->position;
   }
+  run.last_discarded_entry = find_entry_beyond_damage(bytes, reader.get_end_offset(), segment);
   segment.file_bytes = bytes.size();
   if (!segment.seek_points.empty()) run.segments.push_back(std::move(segment));
   return {};
@@ -84,17 +106,22 @@ std::deque<Segment> select_history(std::deque<Segment> segments, const Recovered
   return segments;
 }
 
+EntryId get_later_entry(EntryId left, EntryId right) {
+  return left.index < right.index ? right : left;
+}
+
 RecoveredLog select_run(std::vector<RecoveredLog> runs, const LogPosition& anchor) {
   RecoveredLog selected{TermIndex(to_entry_id(anchor)), {}, anchor};
   std::uint64_t discarded_entry_count = 0;
   EntryId last_discarded_entry;
   for (RecoveredLog& run : runs) {
+    last_discarded_entry = get_later_entry(last_discarded_entry, run.last_discarded_entry);
     if (run.segments.empty()) continue;
     if (run.term_index.contains(to_entry_id(anchor))) {
       selected = std::move(run);
     } else if (run.term_index.get_base_index() > anchor.index) {
       discarded_entry_count += run.last_position.index - run.term_index.get_base_index();
-      last_discarded_entry = run.term_index.get_last_id();
+      last_discarded_entry = get_later_entry(last_discarded_entry, run.term_index.get_last_id());
     }
   }
   selected.discarded_entry_count = discarded_entry_count;

@@ -15,6 +15,7 @@ struct RecoveredLog {
   LogPosition last_position;
   // Entries after `anchor` that were intact, but cut off from it by damage or a missing segment.
   std::uint64_t discarded_entry_count = 0;
+  // The last intact entry beyond damage, also within a segment. Zero if there is none.
   EntryId last_discarded_entry;
   // The earlier segments, of which only the headers have been read.
   std::deque<Segment> history;

@@ -2,15 +2,17 @@
 and the other finds one corrupt byte in its log.
 
 Expected: the set keeps the inserts or waits for accept-loss. In the control, both disks are empty.
+last-segment: the inserts are so few that no later segment follows the damage.
 """
 
 import glob
+import sys
 
 from deployment import Deployment
 from harness import IS_CONTROL, run_case, wait_until
 from recovery_support import reboot_set, wait_for_replication
 
-INSERT_COUNT = 200
+INSERT_COUNT = 8 if "last-segment" in sys.argv else 200
 
 
 def corrupt_log(member):
