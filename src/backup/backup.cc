@@ -97,6 +97,7 @@ Task<Result<Manifest>> copy_cluster(BackupJob job) {
   manifest.set_time(to_underlying(job.snapshot.get_time()));
   manifest.set_shard_count(catalog.shards.size());
   manifest.set_config_set_id(job.snapshot.get_config_set_id());
+  manifest.set_cluster_uuid(job.snapshot.get_cluster_uuid());
   const auto& last_entry_times = job.snapshot.get_last_entry_times();
   manifest.mutable_last_entry_times()->insert(last_entry_times.begin(), last_entry_times.end());
   for (const auto& [id, shard] : catalog.shards) *manifest.add_shards() = shard;

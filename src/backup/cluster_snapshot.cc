@@ -215,6 +215,7 @@ Task<Result<HybridTime>> ClusterSnapshot::find_latest_time() {
                       co_await call_with_retries(runtime, cluster_.config,
                                                  messages::config_methods::list_shards, request));
   config_set_id_ = listed.config_set_id();
+  cluster_uuid_ = listed.cluster_uuid();
   cluster_.config.expect_set_id(config_set_id_);
   shards_.clear();
   for (const messages::ShardRecord& shard : listed.shards()) {

@@ -31,6 +31,7 @@ class ClusterSnapshot {
   // The config service, then the shards.
   std::vector<replication::ReplicaSetClient*> list_sets() const;
   std::uint64_t get_config_set_id() const { return config_set_id_; }
+  const std::string& get_cluster_uuid() const { return cluster_uuid_; }
   HybridTime get_time() const { return time_; }
   // Manifest::last_entry_times.
   const std::map<std::uint64_t, std::uint64_t>& get_last_entry_times() const {
@@ -73,6 +74,7 @@ class ClusterSnapshot {
   // The parts of the collections in state DROPPING that their owners have not dropped.
   std::set<std::pair<ShardId, IncarnationId>> undropped_parts_;
   std::uint64_t config_set_id_ = 0;
+  std::string cluster_uuid_;
   HybridTime time_{};
   std::map<std::uint64_t, std::uint64_t> last_entry_times_;
   config::Catalog catalog_;

@@ -33,6 +33,13 @@ Task<Result<messages::RecoverCatalogReply>> request_recovery(
 
 Task<Status> recover_config_service(ClusterAccess cluster, messages::RecoverCatalogRequest request,
                                     const Manifest& manifest, Progress& progress) {
+  // Its users could log in to this cluster.
+  if (const std::string& uuid = cluster.client.get_identity().cluster->uuid;
+      !uuid.empty() && !manifest.cluster_uuid().empty() && manifest.cluster_uuid() != uuid) {
+    co_return make_error(ErrorCode::invalid_options,
+                         "the backup is of cluster_uuid={}, but the settings have cluster_uuid={}",
+                         manifest.cluster_uuid(), uuid);
+  }
   progress.start_step("reading the shards' catalogs");
   *request.mutable_users() = manifest.users();
   CO_ASSIGN_OR_RETURN(const messages::RecoverCatalogReply reply,

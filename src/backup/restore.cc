@@ -244,6 +244,7 @@ Result<Manifest> select_collection(const Manifest& manifest, const std::string& 
     selection.set_time(manifest.time());
     selection.set_shard_count(manifest.shard_count());
     selection.set_config_set_id(manifest.config_set_id());
+    selection.set_cluster_uuid(manifest.cluster_uuid());
     *selection.mutable_shards() = manifest.shards();
     CollectionBackup& selected = *selection.add_collections() = backup;
     if (!new_name.empty()) selected.mutable_metadata()->set_name(new_name);

@@ -14,17 +14,22 @@ namespace shard_methods = messages::shard_methods;
 using document::KeyInterval;
 using messages::CollectionSummary;
 
+bool is_same_cluster(const Manifest& manifest, const messages::ListShardsReply& shards,
+                     const ShardRestoreOptions& options) {
+  if (!manifest.cluster_uuid().empty()) return manifest.cluster_uuid() == shards.cluster_uuid();
+  const std::uint64_t id = manifest.config_set_id();
+  if (id == 0) return options.assumes_same_cluster;
+  return id == shards.config_set_id() || std::ranges::count(shards.former_config_set_ids(), id) > 0;
+}
+
 // Decides which collection of the backup has the documents of a collection of the cluster.
 class BackupMatcher {
  public:
   BackupMatcher(const Manifest& manifest, const messages::ListShardsReply& shards,
                 ShardRestoreOptions options)
-      : manifest_(manifest), matches_by_name_(options.matches_by_name) {
-    const std::uint64_t id = manifest.config_set_id();
-    is_same_cluster_ = id == 0 ? options.assumes_same_cluster
-                               : id == shards.config_set_id() ||
-                                     std::ranges::count(shards.former_config_set_ids(), id) > 0;
-  }
+      : manifest_(manifest),
+        matches_by_name_(options.matches_by_name),
+        is_same_cluster_(is_same_cluster(manifest, shards, options)) {}
 
   // The error tells the operator what else to load.
   Result<const CollectionBackup*> find_backup(const CollectionSummary& current) const {

@@ -7,6 +7,7 @@ namespace waybill::backup {
 
 CatalogReplay::CatalogReplay(const Manifest& manifest)
     : config_set_id_(manifest.config_set_id()),
+      cluster_uuid_(manifest.cluster_uuid()),
       database_names_(manifest.database_names().begin(), manifest.database_names().end()) {
   for (const CollectionBackup& backup : manifest.collections()) {
     (collections_[backup.metadata().incarnation()].backup = backup).clear_files();
@@ -93,6 +94,7 @@ Manifest CatalogReplay::make_manifest(HybridTime time) const {
   Manifest manifest;
   manifest.set_time(to_underlying(time));
   manifest.set_config_set_id(config_set_id_);
+  manifest.set_cluster_uuid(cluster_uuid_);
   for (const Shard& shard : shards_) {
     if (!shard.end_time) *manifest.add_shards() = shard.record;
   }

@@ -47,6 +47,7 @@ class CatalogReplay {
   Status apply_collection(const config::CollectionChange& change, HybridTime time);
 
   std::uint64_t config_set_id_;
+  std::string cluster_uuid_;
   std::map<std::uint64_t, Collection> collections_;
   std::vector<Shard> shards_;
   std::set<std::string> database_names_;
