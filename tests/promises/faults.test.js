@@ -490,9 +490,10 @@ test('the check reports the writes that are lost with two disks of one shard', (
       await cluster.killNodes(lagging);
       await recorder.writeToEveryShard();
       await cluster.killNodes(...victims);
-      // With their markers, the members would wait for trust-disk.
       await cluster.removeMarkers(...victims);
       for (const victim of victims) await rm(victim.data_directory, { recursive: true });
+      await assert.rejects(cluster.start(), /accept-loss shard0/);
+      await cluster.runCommand('accept-loss', 'shard0', '--yes');
       await cluster.start();
     },
     {
