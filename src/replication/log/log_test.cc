@@ -220,6 +220,8 @@ TEST_P(LogTest, DamageKeepsTheRunThatContinuesTheStore) {
 }
 
 TEST_P(LogTest, LaterBatchesOfASegmentTellDamageFromATornWrite) {
+  // Only then are batches padded.
+  options_.use_direct_io = true;
   options_.min_segment_bytes = 32 * kibibyte;
   ASSERT_TRUE(restart().ok());
   for (LogIndex index = 1; index <= 4; ++index) {

@@ -10,7 +10,7 @@ namespace {
 
 // Returns the last intact entry after the invalid record at `offset`, or zero if a torn write
 // explains those entries. Only a file's last batch can be torn, so it explains them unless they are
-// of two batches, which padding separates.
+// of two batches, which padding separates under direct I/O.
 EntryId find_entry_beyond_damage(std::string_view file_bytes, std::uint64_t offset,
                                  const Segment& segment) {
   EntryId last_entry;
