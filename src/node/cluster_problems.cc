@@ -58,6 +58,12 @@ void check_set(Reports members, std::optional<std::uint64_t> expected_id,
                                           set_name, id, *expected_id)});
   }
   if (primary != members.end()) check_voter_count(primary->status->replica_set(), problems);
+  if (primary != members.end() && primary->node.lost_collection_count() > 0) {
+    problems.push_back(
+        {true, fmt::format("{0} has lost ranges of {1} collections; run 'waybill restore --shard "
+                           "{0}' or 'waybill cluster accept-loss {0}'",
+                           set_name, primary->node.lost_collection_count())});
+  }
   for (const MemberReport& member : members) {
     if (member.status.ok() && !member.status->damage().empty()) {
       problems.push_back({true, fmt::format("{} has damaged data: {}", member.peer.name,

@@ -144,6 +144,7 @@ Task<Result<messages::NodeStatus>> Node::describe_node() {
   status.set_directory_cluster_version(to_underlying(directory_cluster_.version));
   status.set_cluster_uuid(identity_.cluster->uuid);
   status.set_failure_domain(settings_.failure_domain);
+  if (shard_server_) status.set_lost_collection_count(shard_server_->get_lost_collection_count());
   status.set_clock_error_seconds(measure_clock_error(runtime_) / 1s);
   if (settings_.certificate_expiry) {
     status.set_certificate_remaining_seconds(

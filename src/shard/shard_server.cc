@@ -96,6 +96,7 @@ class ShardServer::Components final : StateMachine::Listener {
   }
 
   replication::Replica& get_replica() { return replica_; }
+  const Catalog& get_catalog() const { return catalog_; }
 
  private:
   // `Request` is const unless the handler consumes it.
@@ -310,5 +311,10 @@ ShardServer::~ShardServer() = default;
 Task<Status> ShardServer::start() { return get_replica().start(); }
 
 replication::Replica& ShardServer::get_replica() { return components_->get_replica(); }
+
+std::uint32_t ShardServer::get_lost_collection_count() const {
+  return std::ranges::count_if(components_->get_catalog().get_collections(),
+                               [](const auto& entry) { return !entry.second.lost.empty(); });
+}
 
 }  // namespace waybill::shard
