@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/scoped_count.h"
+#include "messages/lost_ranges.h"
 #include "messages/write_error.h"
 #include "query/matcher.h"
 #include "query/projection.h"
@@ -555,10 +556,11 @@ bool may_have_been_applied(const WriteStatement& statement) {
   return statement.is_in_doubt || (statement.result && statement.result->count() > 0);
 }
 
-// If a full disk ended a command after some of its statements were applied, makes `error` the
-// result of the others. Requires a command that no other router can have sent.
+// If a full disk or a lost range ended a command after some of its statements were applied, makes
+// `error` the result of the others. Requires a command that no other router can have sent.
 bool fail_pending_statements(WriteCommand& command, const Error& error) {
-  if (error.code != ErrorCode::out_of_disk_space || error.outcome_unknown ||
+  if ((error.code != ErrorCode::out_of_disk_space && error.code != messages::range_lost_code) ||
+      error.outcome_unknown ||
       std::ranges::any_of(command.statements, &WriteStatement::is_in_doubt) ||
       std::ranges::none_of(command.statements, may_have_been_applied)) {
     return false;
