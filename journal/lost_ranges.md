@@ -44,3 +44,6 @@ The former copy may be newer than the backup, and the report may be a false one.
 One simulator seed in twenty loses ranges in one of three ways, and then runs two competing, interrupted restores beside moves, writes and
 the usual faults. The first 1,000 such seeds passed. Of 60 seeds, 36 caught a lost range that is served, 16 an unnoticed returned range, and 8 a load that
 continues after a rollback.
+
+A load of 50,000 documents of 2 KB with one index, on four cores of a busy host and tmpfs, took 1.08, 1.07 and 1.13 s. Release 0.2.0 took 1.93, 1.39 and
+1.32 s in the runs between them.

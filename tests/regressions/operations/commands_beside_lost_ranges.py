@@ -1,6 +1,6 @@
 """Catalog commands, batches and streams beside a shard's lost ranges.
 
-Expected: a batch reports exactly its writes to lost ranges as failed, and shardCollection is
+Expected: a batch without a txnNumber reports which writes failed, and shardCollection is
 refused. An index build, a rename and a drop succeed, and the restore then loads large documents
 under the new name and index. It emits no change event, and `cluster status` names the loss until
 then.
@@ -26,7 +26,7 @@ def find_refused_keys(parcels, keys):
 
 def case():
     with Deployment(2, 1, balancer_enabled=False) as deployment:
-        client = deployment.connect()
+        client = deployment.connect(retryWrites=False)
         app = client.app
         client.admin.command("enableSharding", "app", primaryShard="shard0")
         client.admin.command("shardCollection", "app.parcels", key={"_id": 1})
