@@ -38,8 +38,10 @@ const listDatabases = async (client, options) =>
 
 /** @type {Record<string, Operation>} */
 export const operations = {
+  abortTransaction: (session) => session.abortTransaction(),
   aggregate: makeCall('aggregate', 'pipeline'),
   bulkWrite: makeCall('bulkWrite', 'requests'),
+  commitTransaction: (session) => session.commitTransaction(),
   count: makeCall('count', 'filter'),
   countDocuments: makeCall('countDocuments', 'filter'),
   // The driver sends the aggregate command at the first read.
@@ -66,6 +68,7 @@ export const operations = {
   findOneAndDelete: makeCall('findOneAndDelete', 'filter'),
   findOneAndReplace: makeCall('findOneAndReplace', 'filter', 'replacement'),
   findOneAndUpdate: makeCall('findOneAndUpdate', 'filter', 'update'),
+  getSnapshotTime: (session) => session.snapshotTime,
   insertMany: makeCall('insertMany', 'documents'),
   insertOne: makeCall('insertOne', 'document'),
   iterateUntilDocumentOrError: async (stream) => {
@@ -84,9 +87,14 @@ export const operations = {
   listDatabases,
   listIndexNames: selectNames(makeCall('listIndexes')),
   listIndexes: makeCall('listIndexes'),
+  modifyCollection: (database, { collection, ...options }) =>
+    database.command({ collMod: collection, ...options }),
   rename: makeCall('rename', 'to'),
   replaceOne: makeCall('replaceOne', 'filter', 'replacement'),
   runCommand: makeCall('command', 'command'),
+  startTransaction: (session, options) => session.startTransaction(options),
   updateMany: makeCall('updateMany', 'filter', 'update'),
   updateOne: makeCall('updateOne', 'filter', 'update'),
+  withTransaction: (session, { callback, ...options }) =>
+    session.withTransaction(callback, options),
 };

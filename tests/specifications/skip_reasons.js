@@ -4,6 +4,7 @@
 const unsupportedFeatures = Object.entries({
   'pre- and post-images': /changeStreamPreAndPostImages/,
   'truncatedArrays in change events': /"newSize"/,
+  showExpandedEvents: /"showExpandedEvents":true/,
   mapReduce: /"mapReduce"/,
   'client bulkWrite': /"clientBulkWrite"/,
   collation: /"collation"/,
@@ -11,7 +12,7 @@ const unsupportedFeatures = Object.entries({
   $listLocalSessions: /"\$listLocalSessions"/,
   'search indexes': /SearchIndex/,
   'snapshot reads': /"snapshot"/,
-  transactions: /"startTransaction"/,
+  transactions: /"startTransaction"|"withTransaction"/,
   'views, validators, clustered and time series collections':
     /"createCollection".*"viewOn"|"validator"|"clusteredIndex"|"timeseries"|"modifyCollection"/,
 });
@@ -43,12 +44,19 @@ function isSatisfied(
 }
 
 /**
- * Returns why `testCase` of `file` is skipped, or undefined if it must pass.
  * @param {any} file
  * @param {any} testCase
  */
-export function getSkipReason(file, testCase) {
-  const json = JSON.stringify([file.createEntities, testCase.operations]);
+const formatCase = (file, testCase) => JSON.stringify([file.createEntities, testCase.operations]);
+
+/**
+ * Returns why `testCase` of `file` does not apply to a sharded MongoDB 7.0, or undefined.
+ * @param {any} file
+ * @param {any} testCase
+ */
+export function getInapplicabilityReason(file, testCase) {
+  if (testCase.skipReason) return 'disabled by the specification';
+  const json = formatCase(file, testCase);
   // Most cases of change streams name only replica sets, but describe any server's events.
   const topologyPattern = json.includes('"createChangeStream"') ? /sharded|replicaset/ : /sharded/;
   for (const { runOnRequirements } of [file, testCase]) {
@@ -59,6 +67,16 @@ export function getSkipReason(file, testCase) {
       return 'not for a sharded 7.0 server without authentication';
     }
   }
+  return undefined;
+}
+
+/**
+ * Returns which feature of `testCase` Waybill refuses, or undefined if the case must pass.
+ * @param {any} file
+ * @param {any} testCase
+ */
+export function getUnsupportedReason(file, testCase) {
+  const json = formatCase(file, testCase);
   const feature = unsupportedFeatures.find(([, pattern]) => pattern.test(json));
   return feature && `unsupported: ${feature[0]}`;
 }
