@@ -62,6 +62,7 @@ The files describe the code at the time of the decision. [bugs/](bugs) has one w
 - [Keeping large documents and index builds within the memory bound](memory_bound.md)
 - [Planning index scans without a multikey flag](secondary_indexes.md)
 - [Requests by a shard key other than `_id`](shard_key_lookups.md)
+- [Transactions: schemas and the commit protocol, not built yet](transactions.md)
 - [Bounding the work of one query](query_work_limits.md)
 - [Where clients cannot be promised more](limits_of_client_promises.md)
 
@@ -100,6 +101,7 @@ The files describe the code at the time of the decision. [bugs/](bugs) has one w
 
 - [The simulator and its checkers](simulator.md)
 - [An independent check of the promises](promise_check.md)
+- [The isolation checker](isolation_checker.md)
 - [The differential test and its reference](differential_test.md)
 - [Finding the requests that wedge a shard](extreme_commands.md)
 - [Checking every answer in the load generator](load_generator.md)
