@@ -49,3 +49,12 @@ it and all before it (`SpaceAdmission`). The guarantee keeps 512 KiB, the larges
 
 **Tests:** All forms of the case, and `SpaceAdmissionTest`.
 After the fix, 350 of 350 runs passed: 100 plain, 50 of each other form, and 50 with a follower that was paused for 4 or 6 s.
+
+## The winner itself had no space
+
+Those runs were not enough: 1 of 75 further ones failed. A former primary had spent its whole share on catching up after a hand-over, and after the reboot it won with a log
+as long as the others'. They could store its first entry, but a recovering primary must store that entry itself. It now steps down after two election timeouts, by when the
+others have its log, and like a halted member it campaigns only if it has refused a shorter log. A longer election delay would not do, because the members start at different times.
+
+**Test:** `SpaceAdmissionTest.AWinnerWithoutSpaceYieldsAfterAPowerCut`.
+With it, 150 of 150 runs of the form `large` passed; at the former rate, that alone proves little.

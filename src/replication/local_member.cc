@@ -58,7 +58,7 @@ Task<Status> LocalMember::start() {
 
 void LocalMember::complete_local_state(LocalState& local) const {
   local.is_installing = rebuild_.is_installing();
-  local.is_halted = applier_.find_failure() != nullptr;
+  local.is_halted = applier_.find_failure() != nullptr || lacks_space_to_recover();
   local.stall = measure_stall();
   local.log_limit_bytes = context_.store.get_ballast()->find_log_limit();
   if (!leadership_) return;
@@ -70,6 +70,12 @@ void LocalMember::complete_local_state(LocalState& local) const {
     local.caller_count = context_.server.count_callers(context_.runtime.get_monotonic_time() -
                                                        context_.options.election_timeout);
   }
+}
+
+// A recovering primary serves only once its own log holds the first entry of its term.
+bool LocalMember::lacks_space_to_recover() const {
+  return consensus_.get_core().is_recovering() &&
+         logs_.get_active_log()->find_space_error() != nullptr;
 }
 
 // Every member syncs the same entries, so their ages are comparable. Applying and reading count
@@ -143,7 +149,13 @@ Task<> LocalMember::run_leaderships() {
     const std::shared_ptr<Leadership> leadership = leadership_;
     while (leadership->is_active() &&
            context_.applied_position.index < leadership->get_last_index()) {
-      std::ignore = co_await leadership->wait_for_commit(leadership->get_last_index(), no_deadline);
+      const Status committed = co_await leadership->wait_for_commit(
+          leadership->get_last_index(),
+          context_.runtime.get_deadline_after(2 * context_.options.election_timeout));
+      // The followers have received its log meanwhile, so one of them can win.
+      if (!committed.ok() && leadership->is_active() && lacks_space_to_recover()) {
+        consensus_.run_step([](Core& core) { core.step_down(); });
+      }
     }
     const bool is_serving = leadership->is_settled();
     if (is_serving) {

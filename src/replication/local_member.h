@@ -62,6 +62,7 @@ class LocalMember final : Consensus::Listener {
   }
   void handle_healthier_follower(const std::string& member_name) override;
 
+  bool lacks_space_to_recover() const;
   Duration measure_stall() const;
   Duration measure_unsynced_age() const;
   Duration measure_uncommitted_age() const;

@@ -68,7 +68,7 @@ struct LocalState {
   bool is_staging = false;
   // A checkpoint is replacing the store, which cannot be interrupted.
   bool is_installing = false;
-  // A committed entry fails to apply.
+  // A committed entry fails to apply, or a recovering member's log waits for disk space.
   bool is_halted = false;
   // See MemberContext::awaits_registry.
   bool awaits_registry = false;

@@ -51,6 +51,20 @@ TEST_F(SpaceAdmissionTest, AStoppedFollowerDoesNotStandInForAnExhaustedOne) {
   EXPECT_FALSE(set_.get_replica(primary_).has_capacity());
 }
 
+TEST_F(SpaceAdmissionTest, AWinnerWithoutSpaceYieldsAfterAPowerCut) {
+  for (const char* name : {"a", "b", "c"}) set_.cut_power(name);
+  for (const char* name : {"a", "b", "c"}) set_.start_member(name);
+  // The stores have opened, and the first member of the list is about to campaign.
+  set_.get_world().run_for(100ms);
+  set_.get_disk("a").get_faults().is_full = true;
+  EXPECT_NE(set_.wait_for_primary(), "a");
+  EXPECT_EQ(set_.get_member("a").get_counter("waybill_elections_total"), 1);
+  set_.write_commands(1);
+
+  set_disk_full("a", false);
+  EXPECT_TRUE(set_.check_commands().ok());
+}
+
 TEST_F(SpaceAdmissionTest, ACausalFollowerReadNeedsNoEntry) {
   for (const std::string& name : followers_) set_disk_full(name, true);
   const LogIndex last_index = set_.get_replica(primary_).get_last_position().index;
