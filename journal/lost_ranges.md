@@ -23,6 +23,7 @@ that an interrupted load repeats its collection.
 | What if the shard loses entries during a load? | The load's record can survive while its batches do not. | Each request carries the term of its listing, and is refused after a recovery. |
 | A backup while a range is lost? | Record the gap in the manifest, or refuse. | Refuse. No backup can then lack a range, so the restore compares no times. |
 | Before `finalize-upgrade`? | Keep the old load for that period, or refuse. | Refuse. `finalize-upgrade --lost-shard` works without the shard. |
+| What gives up a lost range? | `accept-loss` alone, at first. A tester (a model) repeated the command that had accepted lost entries, and so gave up ranges that a backup held. | `accept-loss --ranges`. |
 | Which cluster took the backup? | Common replica sets and plausible incarnations, as before. | The config service's identifier, present or former. A backup without one needs `--assume-same-cluster`. |
 
 ## A range that moved away and back
@@ -36,6 +37,10 @@ The shard's intervals equal the catalog's, so the comparison needs the moves.
 - **An arrival version in each range.** Exact, but it changes the stored map, the routing table's memory and every split.
 - **The last four departures per shard, with their bounds.** Chosen. Older ones merge into the first, which can only add keys. It is exact for a
   shard that lacks up to three departures. By calculation, it adds at most 20 KB to the record of a collection on 60 shards.
+
+The departures were first stored by shard identifier. A tester (a model) removed a shard and added it again, which changes the identifier, and its old
+disk served a deleted document. They are now stored by name. Moves that release 0.2.0 or a lost config service committed are bounded only by the shard's
+version, which a shard that was removed then no longer has.
 
 The former copy may be newer than the backup, and the report may be a false one. So a load deletes it only with `--replace-outdated`.
 

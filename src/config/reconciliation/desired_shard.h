@@ -44,9 +44,10 @@ struct DesiredShard {
   std::vector<IncarnationId> tombstones;
 };
 
+// Leaves `returned_ranges` empty.
 DesiredCollection describe_desired_collection(const Collection& collection, ShardId shard);
 
 // Leaves `decision` empty.
-DesiredShard describe_desired_shard(const Catalog& catalog, ShardId shard);
+DesiredShard describe_desired_shard(const Catalog& catalog, const messages::ShardRecord& record);
 
 }  // namespace waybill::config

@@ -11,7 +11,7 @@ constexpr std::size_t max_bound_bytes = 32;
 
 void store_history(const MoveHistory& history, CollectionRecord& record) {
   auto& stored = *record.mutable_move_histories();
-  const auto found = std::ranges::find(stored, history.shard_id(), &MoveHistory::shard_id);
+  const auto found = std::ranges::find(stored, history.shard_name(), &MoveHistory::shard_name);
   (found == stored.end() ? *stored.Add() : *found) = history;
 }
 
@@ -39,29 +39,30 @@ void add_departure(MoveHistory& history, const std::string& min, const std::stri
 
 }  // namespace
 
-MoveHistory get_move_history(const Collection& collection, ShardId shard) {
+MoveHistory get_move_history(const Collection& collection, const messages::ShardRecord& shard) {
   const auto& stored = collection.record.move_histories();
-  const auto found = std::ranges::find(stored, to_underlying(shard), &MoveHistory::shard_id);
+  const auto found = std::ranges::find(stored, shard.name(), &MoveHistory::shard_name);
   if (found != stored.end()) return *found;
   // Release 0.2.0 did not record its moves, but they raised the shard version.
-  const std::uint64_t version = to_underlying(collection.get_table().get_shard_version(shard));
-  return make_unknown_history(shard,
+  const std::uint64_t version =
+      to_underlying(collection.get_table().get_shard_version(ShardId{shard.id()}));
+  return make_unknown_history(shard.name(),
                               version > collection.record.metadata().key_version() ? version : 0);
 }
 
 void record_move(const Collection& collection, const messages::MigrationDescription& move,
                  std::uint64_t routing_version, CollectionRecord& record) {
-  MoveHistory donor = get_move_history(collection, ShardId{move.donor().id()});
+  MoveHistory donor = get_move_history(collection, move.donor());
   add_departure(donor, move.min(), move.max(), routing_version);
   store_history(donor, record);
-  MoveHistory recipient = get_move_history(collection, ShardId{move.recipient().id()});
+  MoveHistory recipient = get_move_history(collection, move.recipient());
   recipient.set_last_arrival_version(routing_version);
   store_history(recipient, record);
 }
 
-MoveHistory make_unknown_history(ShardId shard, std::uint64_t max_version) {
+MoveHistory make_unknown_history(const std::string& shard_name, std::uint64_t max_version) {
   MoveHistory history;
-  history.set_shard_id(to_underlying(shard));
+  history.set_shard_name(shard_name);
   history.set_last_arrival_version(max_version);
   const document::KeyInterval all_keys;
   if (max_version != 0) add_departure(history, all_keys.min, all_keys.max, max_version);

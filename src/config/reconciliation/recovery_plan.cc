@@ -234,10 +234,10 @@ class RecoveryPlanner {
     metadata.set_key_version(version_);
     reconcile_indexes(parts, record);
     for (const Part& part : parts) {
-      const ShardId shard{static_cast<std::uint32_t>(part.shard_index + 1)};
-      record.add_named_shard_ids(to_underlying(shard));
+      record.add_named_shard_ids(part.shard_index + 1);
       *record.add_move_histories() =
-          make_unknown_history(shard, parts.size() > 1 ? part.collection.shard_version() : 0);
+          make_unknown_history(shards_[part.shard_index].shard().name(),
+                               parts.size() > 1 ? part.collection.shard_version() : 0);
       DesiredCollection& desired = plan_.shards[part.shard_index].collections.emplace_back();
       desired.metadata = metadata;
       desired.owned_intervals = part.owned;

@@ -26,7 +26,7 @@ const ShardCatalog::Collection* find_part(const ShardCatalog& state, std::uint64
 }
 
 // `state` must be older than the catalog, and no migration that it has joined undecided.
-std::vector<ShardStep> plan_repairs(const Context& context, ShardId shard,
+std::vector<ShardStep> plan_repairs(const Context& context, const messages::ShardRecord& shard,
                                     const ShardCatalog& state) {
   DesiredShard desired = describe_desired_shard(context.catalog, shard);
   // `state` omits its tombstones.
@@ -148,7 +148,10 @@ Task<Result<messages::ConfirmShardReply>> confirm_shard(
     reply.set_lacks_migration(request.may_log_gap() &&
                               lacks_migration(context.catalog, shard, state));
     if (reply.lacks_migration()) return change;
-    repairs = plan_repairs(context, shard, state);
+    // The shard may have been removed since.
+    ASSIGN_OR_RETURN(const messages::ShardRecord* current,
+                     context.catalog.resolve_shard(state.shard().name()));
+    repairs = plan_repairs(context, *current, state);
     if (repairs.empty() && !std::exchange(has_restarted_renames, true))
       restart_renames(context.catalog, shard, state, change);
     return change;

@@ -76,10 +76,11 @@ CatalogChange postpone_renames(const Catalog& catalog, ShardId shard) {
 // Gives `successor` the ownership and the tombstones that the lost shard had. They cannot change
 // meanwhile, because a migration or a rename needs the shard's answer, and the catalog still names
 // the old set.
-Task<Status> recreate_collections(const Context& context, ShardId shard,
-                                  ReplicaSetClient& successor) {
+Task<Status> recreate_collections(const Context& context, ReplicaSetClient& successor) {
+  CO_ASSIGN_OR_RETURN(const ShardRecord* record,
+                      context.catalog.resolve_shard(successor.get_replica_set().name()));
   const std::vector<ShardStep> steps =
-      plan_shard_steps(describe_desired_shard(context.catalog, shard), messages::ShardCatalog());
+      plan_shard_steps(describe_desired_shard(context.catalog, *record), messages::ShardCatalog());
   for (const ShardStep& step : steps)
     CO_RETURN_IF_ERROR(co_await send_step(context, successor, step));
   co_return Status();
@@ -116,7 +117,7 @@ Task<Status> replace_lost_shard(const Context& context, const ReplicaSet& replic
   CO_RETURN_IF_ERROR(co_await context.log.commit_plan(
       no_deadline, [&]() -> Plan { return postpone_renames(catalog, shard); }));
   ReplicaSetClient successor = context.shards.connect_to_set(replica_set);
-  CO_RETURN_IF_ERROR(co_await recreate_collections(context, shard, successor));
+  CO_RETURN_IF_ERROR(co_await recreate_collections(context, successor));
   co_return co_await context.log.reach_goal(no_deadline,
                                             [&] { return plan_shard_reset(catalog, replica_set); });
 }

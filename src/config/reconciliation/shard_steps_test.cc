@@ -29,7 +29,7 @@ class ShardStepsTest : public CatalogFixture {
   }
 
   std::vector<ShardStep> plan_steps(const ShardCatalog& report) const {
-    return plan_shard_steps(describe_desired_shard(catalog_, shard), report);
+    return plan_shard_steps(describe_desired_shard(catalog_, catalog_.shards.at(shard)), report);
   }
 
   template <typename Request>
