@@ -44,7 +44,7 @@ groups:
         expr: waybill_lost_collections > 0
         labels: { severity: critical }
         annotations:
-          summary: 'The shard of {{ $labels.instance }} refuses requests for lost ranges; run `waybill restore --shard` or `waybill cluster accept-loss`.'
+          summary: 'The shard of {{ $labels.instance }} refuses requests for lost ranges; run `waybill restore --shard` or `waybill cluster accept-loss --ranges`.'
 
       - alert: WaybillShardStalled
         expr: max by (job, shard, kind) (waybill_shard_stalled) == 1

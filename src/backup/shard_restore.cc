@@ -109,7 +109,7 @@ class CollectionLoad {
       if (refused_count_ > 0) {
         co_return fmt::format(
             "{} documents were refused, first with: {}. Remove the cause and repeat the command; "
-            "accept-loss would serve the other {} documents",
+            "accept-loss --ranges would serve the other {} documents",
             refused_count_, first_refusal_, loaded_count_);
       }
       CO_RETURN_IF_ERROR(co_await finish_load());
@@ -118,7 +118,7 @@ class CollectionLoad {
       co_return std::string();
     co_return std::string(
         "the shard has an outdated copy of ranges that may have moved away and back, which may be "
-        "newer than the backup. --replace-outdated replaces it; accept-loss keeps it");
+        "newer than the backup. --replace-outdated replaces it; accept-loss --ranges keeps it");
   }
 
  private:
@@ -253,7 +253,7 @@ Task<Status> restore_shard(ClusterAccess cluster, const std::string& directory,
   co_return make_error(
       messages::range_lost_code,
       "{0} still refuses requests for these lost ranges:\n{1}Restore them, or give "
-      "them up with 'waybill cluster accept-loss {0}'",
+      "them up with 'waybill cluster accept-loss {0} --ranges'",
       shard_name, describe_lost_ranges(remaining));
 }
 

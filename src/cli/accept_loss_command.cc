@@ -64,6 +64,13 @@ Status accept_lost_ranges(const ClusterArguments& arguments, Administrator& admi
   ASSIGN_OR_RETURN(const messages::ListLostRangesReply listed,
                    runtime.run_task(backup::list_lost_ranges(runtime, shard)));
   if (listed.collections().empty()) return make_no_loss_error(shard_name);
+  // The repetition of a command that accepted lost entries must not give up more.
+  if (!arguments.accepts_lost_ranges) {
+    return make_error(ErrorCode::illegal_operation,
+                      "{0} has a primary, but these lost ranges:\n{1}Load them with 'waybill "
+                      "restore --shard {0}', or pass --ranges to give them up",
+                      shard_name, backup::describe_lost_ranges(listed));
+  }
   RETURN_IF_ERROR(confirm_action(
       arguments,
       fmt::format("{} will serve these lost ranges as they are:\n{}Their other documents "
@@ -80,6 +87,11 @@ Status accept_loss(const ClusterArguments& arguments) {
       [&](Administrator& administrator, const replication::ReplicaSet& replica_set) -> Status {
         ASSIGN_OR_RETURN(const std::optional<MemberStatus> survivor,
                          administrator.find_pending_loss(replica_set));
+        if (survivor && arguments.accepts_lost_ranges) {
+          return make_error(ErrorCode::illegal_operation,
+                            "{} has lost entries; accept that first, without --ranges",
+                            replica_set.name());
+        }
         if (survivor) return accept_lost_entries(arguments, administrator, replica_set, *survivor);
         if (replica_set.name() == node::config_set_name)
           return make_no_loss_error(replica_set.name());
@@ -95,6 +107,8 @@ void register_accept_loss_command(ClusterCommands& commands) {
       "accept-loss", "Give up the entries or ranges that a replica set has lost", accept_loss);
   add_target_options(accept, commands.get_arguments().target);
   commands.add_name(accept, "A shard, or 'config'");
+  accept.add_flag("--ranges", commands.get_arguments().accepts_lost_ranges,
+                  "Give up a shard's lost ranges, instead of restoring them");
   commands.add_yes_flag(accept);
 }
 

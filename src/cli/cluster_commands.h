@@ -23,6 +23,7 @@ struct ClusterArguments {
   std::vector<std::string> discarded_collections;
   bool is_json = false;
   bool is_confirmed = false;
+  bool accepts_lost_ranges = false;
   bool skips_registration = false;
   bool allows_shared_domain = false;
   bool are_former_members_stopped = false;

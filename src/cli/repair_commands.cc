@@ -46,7 +46,7 @@ Status reset_shard(const ClusterArguments& arguments) {
         RETURN_IF_ERROR(administrator.reset_shard(shard, arguments.are_former_members_stopped));
         fmt::print(
             "{0} refuses requests for its lost ranges. Next, run 'waybill restore --shard {0}' or "
-            "'waybill cluster accept-loss {0}', then balancerStart.\n",
+            "'waybill cluster accept-loss {0} --ranges', then balancerStart.\n",
             shard.name());
         return {};
       });

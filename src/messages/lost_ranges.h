@@ -33,7 +33,7 @@ inline std::vector<document::KeyInterval> get_load_intervals(const LostRanges& r
 inline Error make_lost_range_error(std::string_view shard_name, std::string_view collection_name) {
   return make_error(range_lost_code,
                     "{0} has lost documents of {1}. Load them with 'waybill restore --shard {0}', "
-                    "or give them up with 'waybill cluster accept-loss {0}'",
+                    "or give them up with 'waybill cluster accept-loss {0} --ranges'",
                     shard_name, collection_name);
 }
 

@@ -61,7 +61,7 @@ void check_set(Reports members, std::optional<std::uint64_t> expected_id,
   if (primary != members.end() && primary->node.lost_collection_count() > 0) {
     problems.push_back(
         {true, fmt::format("{0} has lost ranges of {1} collections; run 'waybill restore --shard "
-                           "{0}' or 'waybill cluster accept-loss {0}'",
+                           "{0}' or 'waybill cluster accept-loss {0} --ranges'",
                            set_name, primary->node.lost_collection_count())});
   }
   for (const MemberReport& member : members) {

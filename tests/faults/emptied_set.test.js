@@ -139,8 +139,8 @@ test('reset-shard leaves an intact shard alone, and lets a lost one be removed',
 
   await restartSet(cluster, 'shard1', removeData);
   await cluster.runCommand('reset-shard', 'shard1', '--yes');
-  await assert.rejects(cluster.runCommand('accept-loss', 'shard1'), /--yes/);
-  await cluster.runCommand('accept-loss', 'shard1', '--yes');
+  await assert.rejects(cluster.runCommand('accept-loss', 'shard1', '--ranges'), /--yes/);
+  await cluster.runCommand('accept-loss', 'shard1', '--ranges', '--yes');
   const admin = client.db('admin');
   await admin.command({ balancerStart: 1 });
   await waitUntil(
@@ -265,7 +265,7 @@ test('format 1 sets get identifiers, unless one was emptied before the upgrade',
   await assert.rejects(cluster.runCommand('reset-shard', 'shard1', '--yes'), /finalize-upgrade/);
   await cluster.runCommand('finalize-upgrade', '--lost-shard', 'shard1');
   await cluster.runCommand('reset-shard', 'shard1', '--yes');
-  await cluster.runCommand('accept-loss', 'shard1', '--yes');
+  await cluster.runCommand('accept-loss', 'shard1', '--ranges', '--yes');
   await runTool(cluster, 'backup', '--output', path.join(cluster.directory, 'backup'));
   await restartSet(cluster, 'shard0', removeData);
   await assert.rejects(runTool(cluster, 'compare-members'), lostSet);
@@ -275,7 +275,7 @@ test('a disk of the lost set cannot join its successor', async (context) => {
   const { cluster, shipments } = await startLoadedCluster(context);
   await restartSet(cluster, 'shard1', (member) => saveData(member).then(() => removeData(member)));
   await cluster.runCommand('reset-shard', 'shard1', '--yes');
-  await cluster.runCommand('accept-loss', 'shard1', '--yes');
+  await cluster.runCommand('accept-loss', 'shard1', '--ranges', '--yes');
   await shipments.insertOne({ _id: 500 });
   const member = (await cluster.getMembers('shard1')).find(({ state }) => state !== 'primary');
   await cluster.killNodes(member);

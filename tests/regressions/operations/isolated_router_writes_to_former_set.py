@@ -75,7 +75,7 @@ def case():
             if IS_PARTITION and not IS_CONTROL:
                 return None
             deployment.run(*arguments, "--former-members-stopped")
-        deployment.run("accept-loss", "shard0", "--yes")
+        deployment.run("accept-loss", "shard0", "--ranges", "--yes")
         current_collection = deployment.connect(0).test.parcels
         current_collection.insert_one({"_id": "after-reset"})
 

@@ -40,7 +40,7 @@ def case():
         result = restore_shard(deployment, "shard0", first_backup_directory)
         assert result.returncode == (0 if IS_CONTROL else 1)
         if not IS_CONTROL:
-            deployment.run("accept-loss", "shard0", "--yes")
+            deployment.run("accept-loss", "shard0", "--ranges", "--yes")
 
         move_range("shard1")
         parcels.insert_many({"_id": key} for key in range(100))

@@ -25,7 +25,7 @@ def check_reset():
         result = cluster.run("reset-shard", "shard0", "--yes", check=False)
         if result.returncode != 0:
             return f"reset-shard exited with {result.returncode}: {result.stderr}"
-        cluster.run("accept-loss", "shard0", "--yes")
+        cluster.run("accept-loss", "shard0", "--ranges", "--yes")
         parcels.insert_one({"_id": "new"})
         assert list(parcels.find()) == [{"_id": "new"}]
 

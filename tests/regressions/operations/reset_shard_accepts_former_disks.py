@@ -64,7 +64,7 @@ def case():
             print(f"reset-shard exited with {reset.returncode}: {reset.stdout}")
             if reset.returncode != 0:
                 return None
-            cluster.run("accept-loss", "shard1", "--yes")
+            cluster.run("accept-loss", "shard1", "--ranges", "--yes")
             items.insert_one({"tracking": "A"})
             try:
                 items.insert_one({"tracking": "A"})

@@ -53,7 +53,7 @@ def case():
             print(f"restore exited with {restore.returncode}: {restore.stdout}")
             if restore.returncode != 0:
                 assert "100 documents were refused" in restore.stdout
-                cluster.run("accept-loss", "shard0", "--yes")
+                cluster.run("accept-loss", "shard0", "--ranges", "--yes")
                 count = items.count_documents({})
                 return (
                     count != 100 and f"{count} documents, expected the 100 that the index accepts"

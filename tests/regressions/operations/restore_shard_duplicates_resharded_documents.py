@@ -47,7 +47,7 @@ def check_restore():
         )
         print("exit", result.returncode, result.stdout, result.stderr[-300:])
         if result.returncode != 0:
-            deployment.run("accept-loss", "shard1", "--yes")
+            deployment.run("accept-loss", "shard1", "--ranges", "--yes")
         print("_id 70:", list(shipments.find({"_id": 70})))
         counts = collections.Counter(document["_id"] for document in shipments.find())
         duplicate_count = sum(count > 1 for count in counts.values())

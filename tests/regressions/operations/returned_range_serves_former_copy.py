@@ -53,7 +53,7 @@ def case():
             if result.returncode != 1 or "--replace-outdated" not in result.stdout:
                 return "the former copy was replaced without --replace-outdated"
             if "--accept-loss" in sys.argv:
-                deployment.run("accept-loss", "shard0", "--yes")
+                deployment.run("accept-loss", "shard0", "--ranges", "--yes")
                 found = list(parcels.find())
                 return found != [{"_id": "deleted"}] and f"the kept copy has {found}"
             restore_shard(deployment, "shard0", backup_directory, "--replace-outdated")

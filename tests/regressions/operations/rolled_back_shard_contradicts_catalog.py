@@ -104,7 +104,7 @@ def case():
         if not IS_CONTROL:
             # No backup has this collection, whose creation the shard has lost.
             assert "app.created is not restored" in restore.stdout
-            deployment.run("accept-loss", "shard0", "--yes")
+            deployment.run("accept-loss", "shard0", "--ranges", "--yes")
         failures = []
         for name in (*NAMES, "archive", "created"):
             try:

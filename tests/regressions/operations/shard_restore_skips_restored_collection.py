@@ -46,7 +46,7 @@ def case():
                 return "the command succeeds although app.scratch is lost"
         if count_documents() != [DOCUMENT_COUNT] * 2:
             return f"the collections have {count_documents()} documents"
-        deployment.run("accept-loss", "shard0", "--yes")
+        deployment.run("accept-loss", "shard0", "--ranges", "--yes")
         count = client.app.scratch.count_documents({})
         return count > 0 and f"{count} documents of a dropped collection have returned"
 

@@ -61,7 +61,7 @@ def case():
         if error := backup.exception():
             # The repair has found that the shard lacks the recreated collection.
             assert "shard0 has lost documents of app.dropped" in str(error), error
-            deployment.run("accept-loss", "shard0", "--yes")
+            deployment.run("accept-loss", "shard0", "--ranges", "--yes")
             backup = executor.submit(take_backup, deployment, "repaired")
         backup_count = len(read_backup_documents(backup.result()))
         if early_count or backup_count != 100:
