@@ -1,8 +1,10 @@
 #include "messages/change_reader.h"
 
+#include <algorithm>
 #include <set>
 
 #include "base/prefetch.h"
+#include "messages/change_tail.h"
 #include "runtime/condition.h"
 
 namespace waybill::messages {
@@ -129,7 +131,7 @@ Task<Status> confirm_primary(const ChangeSource& source) {
 
 // Fails if the reader's last entry is not in this log, because a recovery has given it up.
 Task<Status> check_same_history(const ChangeSource& source) {
-  auto& [runtime, replica, request] = source;
+  auto& [runtime, replica, request, tail] = source;
   const LogIndex last_index = request.next_index() - 1;
   if (last_index > replica.get_last_position().index && replica.is_primary()) {
     // The log of a former primary may be shorter too.
@@ -139,7 +141,11 @@ Task<Status> check_same_history(const ChangeSource& source) {
   if (request.last_entry_time() == 0 || last_index > replica.get_applied_index())
     co_return Status();
   Result<HybridTime> time = replica.get_applied_time();
-  if (last_index < replica.get_applied_index()) time = co_await read_time(replica, last_index);
+  if (const auto recent_time = tail != nullptr ? tail->find_time(last_index) : std::nullopt) {
+    time = *recent_time;
+  } else if (last_index < replica.get_applied_index()) {
+    time = co_await read_time(replica, last_index);
+  }
   if (!time.ok()) co_return is_missing_entry(time.error()) ? Status() : time.error();
   co_return *time == HybridTime{request.last_entry_time()}
       ? Status()
@@ -148,7 +154,7 @@ Task<Status> check_same_history(const ChangeSource& source) {
 
 Task<Result<ChangesReply>> read_reply(const ChangeSource& source, ChangeDecoder decode,
                                       const GapReader& has_gap) {
-  auto& [runtime, replica, request] = source;
+  auto& [runtime, replica, request, tail] = source;
   if (replica.is_primary()) {
     const HybridTime closed_time = HybridTime{request.through_time()};
     // A new stream starts at the reported time, which must cover a successor's writes.
@@ -167,7 +173,10 @@ Task<Result<ChangesReply>> read_reply(const ChangeSource& source, ChangeDecoder 
     CO_ASSIGN_OR_RETURN(index, co_await find_index_after(replica, request, reply));
   } else {
     CO_RETURN_IF_ERROR(co_await check_same_history(source));
+    // A restore also needs changes that the tail does not know.
+    if (tail != nullptr && !request.is_for_restore()) index = tail->skip_entries(request, index);
   }
+  if (tail != nullptr && replica.is_primary()) reply.set_primary_name(tail->get_member_name());
   if (index > replica.get_applied_index()) {
     reply.set_complete_time(to_underlying(replica.get_applied_time()));
     // The next entries may precede after_time, and their trimming must not fail the reader.
@@ -260,6 +269,14 @@ std::optional<rpc::Peer> select_next_member(const replication::ReplicaSetClient&
 }
 
 }  // namespace
+
+bool is_in_scope(const ChangesRequest& request, std::string_view name) {
+  if (request.scopes().empty()) return is_in_scope(request.scope(), name);
+  const auto has_scope = [&](std::string_view scope) {
+    return std::binary_search(request.scopes().begin(), request.scopes().end(), scope);
+  };
+  return has_scope(name) || has_scope(get_database_scope(name));
+}
 
 Error make_recovery_error(std::string_view set_name) {
   Error error =

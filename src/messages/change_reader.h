@@ -13,6 +13,9 @@ namespace waybill::messages {
 inline constexpr rpc::Method<ChangesRequest, ChangesReply> read_changes_method{
     180, WorkClass::bulk, rpc::Cancellation::at_any_time};
 
+inline constexpr rpc::Method<ChangesRequest, WaitForChangesReply> wait_for_changes_method{
+    460, WorkClass::bulk, rpc::Cancellation::at_any_time};
+
 // The Error::detail of a change_stream_history_lost whose reader has seen entries that were given
 // up.
 inline constexpr std::string_view recovery_detail = "recovery";
@@ -38,10 +41,21 @@ inline bool is_in_scope(std::string_view scope, std::string_view name) {
   return is_database ? name.starts_with(scope) : name == scope;
 }
 
+// Returns the scope that selects the database of the collection `name`.
+inline std::string_view get_database_scope(std::string_view name) {
+  return name.substr(0, name.find('.') + 1);
+}
+
+bool is_in_scope(const ChangesRequest& request, std::string_view name);
+
+class ChangeTail;
+
 struct ChangeSource {
   Runtime& runtime;
   replication::Replica& replica;
   const ChangesRequest& request;
+  // Lets the request skip the entries without selected changes. May be null.
+  const ChangeTail* tail = nullptr;
 };
 
 // Appends the selected changes of one command to the reply, with their ordinals but without times.

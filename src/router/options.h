@@ -53,6 +53,8 @@ struct Options {
   std::size_t max_listed_range_count = 64;
   // A cursor batch without batchSize ends at this size, which bounds the time spent copying it.
   std::size_t default_batch_bytes = work_sizes::batch_bytes;
+  // The latest changes that are kept for all streams. One that is further behind reads by itself.
+  std::uint64_t change_feed_bytes = 8 * mebibyte;
   // Memory for one sort without an index, or for one blocking pipeline stage.
   std::size_t query_memory_bytes = 100 * mebibyte;
   // The same for all running queries together. A query that would exceed it is refused as overload.

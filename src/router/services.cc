@@ -2,6 +2,7 @@
 
 #include "document/value.h"
 #include "messages/config_methods.h"
+#include "router/changes/change_feed.h"
 #include "router/protocol/connection.h"
 
 namespace waybill::router {
@@ -41,7 +42,10 @@ Services::Services(Runtime& node_runtime, rpc::Identity identity,
       monitor(runtime, options.slow_operation_threshold),
       buffer_budget(options.max_client_buffer_bytes),
       connection_closed(runtime),
-      peers(*this) {}
+      peers(*this),
+      change_feed(std::make_unique<ChangeFeed>(*this)) {}
+
+Services::~Services() = default;
 
 void Services::announce_topology_change() {
   ++topology_counter;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 
 #include "document/bson.h"
 #include "replication/replica_set_client.h"
@@ -29,6 +30,7 @@
 
 namespace waybill::router {
 
+class ChangeFeed;
 class Connection;
 
 enum class Lifecycle : std::uint8_t {
@@ -43,6 +45,7 @@ enum class Lifecycle : std::uint8_t {
 struct Services {
   Services(Runtime& node_runtime, rpc::Identity identity, replication::ReplicaSet config_set,
            Options router_options);
+  ~Services();
 
   // Returns an ObjectId greater than those that this router generated in the same second.
   document::ObjectId generate_object_id();
@@ -98,6 +101,7 @@ struct Services {
   std::size_t running_query_bytes = 0;
   std::uint64_t last_operation_number = 0;
   PeerRouters peers;
+  const std::unique_ptr<ChangeFeed> change_feed;
 };
 
 }  // namespace waybill::router

@@ -1,6 +1,7 @@
 #include "shard/shard_server.h"
 
 #include "base/scoped_count.h"
+#include "messages/change_tail.h"
 #include "messages/shard_methods.h"
 #include "shard/administration/catalog_confirmation.h"
 #include "shard/administration/claim_reporter.h"
@@ -72,6 +73,7 @@ class ShardServer::Components final : StateMachine::Listener {
                        mark_inheritance_, conflict_queues_, server},
         mark_inheritance_(context_, client),
         confirmation_(context_, client),
+        change_tail_(runtime, replica_, server.get_identity().member_name, decode_changes),
         resolver_(context_, ownership_check_, client),
         cleaner_(context_, document_writer_),
         donor_(context_, resolver_),
@@ -152,8 +154,11 @@ class ShardServer::Components final : StateMachine::Listener {
       if (request.selects_index_entries())
         return messages::read_changes({context_.runtime, replica_, request}, decode_entry_changes);
       return messages::read_changes(
-          {context_.runtime, replica_, request}, decode_changes,
+          {context_.runtime, replica_, request, &change_tail_}, decode_changes,
           [this](replication::Term term) { return has_history_gap(context_, term); });
+    });
+    server.register_handler(messages::wait_for_changes_method, [this](auto&& request) {
+      return change_tail_.wait_for_changes(request);
     });
     server.register_handler(methods::release_snapshot, [this](auto&& request) {
       return acknowledge(release_snapshot(read_context_, request));
@@ -288,6 +293,7 @@ class ShardServer::Components final : StateMachine::Listener {
   WriteContext write_context_;
   MarkInheritance mark_inheritance_;
   CatalogConfirmation confirmation_;
+  messages::ChangeTail change_tail_;
   MigrationResolver resolver_;
   OrphanCleaner cleaner_;
   Donor donor_;

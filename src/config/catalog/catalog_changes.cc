@@ -23,22 +23,22 @@ Task<Status> decode_changes(const messages::ChangeSource& source, std::string_vi
   for (const CollectionChange& collection : entry.collections()) {
     if (!collection.record().has_tombstones()) continue;
     const std::string& name = collection.record().metadata().name();
-    Change& drop = add_change(Change::DROP, messages::is_in_scope(source.request.scope(), name));
+    Change& drop = add_change(Change::DROP, messages::is_in_scope(source.request, name));
     drop.set_name(name);
     drop.set_is_rename_target(collection.record().is_rename_target());
   }
   for (const std::string& name : entry.removed_collections()) {
     if (entry.collections().empty()) continue;
-    const bool is_selected = messages::is_in_scope(source.request.scope(), name);
+    const bool is_selected = messages::is_in_scope(source.request, name);
     // Only finish_rename removes one record and writes another.
     const std::string& new_name = entry.collections(0).record().metadata().name();
-    Change& rename = add_change(
-        Change::RENAME, is_selected || messages::is_in_scope(source.request.scope(), new_name));
+    Change& rename =
+        add_change(Change::RENAME, is_selected || messages::is_in_scope(source.request, new_name));
     rename.set_name(name);
     rename.set_new_name(new_name);
   }
   for (const std::string& name : entry.removed_databases()) {
-    add_change(Change::DROP_DATABASE, messages::is_in_scope(source.request.scope(), name + "."))
+    add_change(Change::DROP_DATABASE, messages::is_in_scope(source.request, name + "."))
         .set_name(name);
   }
   for (const messages::ShardRecord& shard : entry.shards()) {

@@ -62,7 +62,9 @@ ReadService::ReadService(const Context& context, rpc::Server& server)
       reply_bytes_(context.runtime.get_metrics().get_counter("waybill_routing_reply_bytes_total",
                                                              "Bytes of the replies with maps")),
       large_reply_mutex_(context.runtime),
-      large_deltas_(context.runtime, context.catalog, [this] { return get_catalog_time(); }) {
+      large_deltas_(context.runtime, context.catalog, [this] { return get_catalog_time(); }),
+      change_tail_(context.runtime, context.log.get_replica(), server.get_identity().member_name,
+                   decode_changes) {
   server.register_handler(methods::get_routing,
                           [this](auto&& request) { return get_routing(request); });
   server.register_handler(methods::list_collections,
@@ -71,6 +73,9 @@ ReadService::ReadService(const Context& context, rpc::Server& server)
                           [this](auto&& request) { return list_shards(request); });
   server.register_handler(messages::read_changes_method,
                           [this](auto&& request) { return read_changes(request); });
+  server.register_handler(messages::wait_for_changes_method, [this](auto&& request) {
+    return change_tail_.wait_for_changes(request);
+  });
   server.register_handler(methods::reach_shard,
                           [this](auto&& request) { return context_.shards.reach_shard(request); });
   server.register_handler(methods::list_migrations,
@@ -230,7 +235,8 @@ Task<Result<messages::ChangesReply>> ReadService::read_changes(
   replication::Replica& replica = context_.log.get_replica();
   if (replica.is_primary()) CO_RETURN_IF_ERROR(co_await wait_until_verified());
   CO_RETURN_IF_ERROR(co_await check_resume_position(replica, request));
-  co_return co_await messages::read_changes({context_.runtime, replica, request}, decode_changes);
+  co_return co_await messages::read_changes({context_.runtime, replica, request, &change_tail_},
+                                            decode_changes);
 }
 
 Task<Status> ReadService::wait_until_verified(bool is_for_users) {

@@ -2,7 +2,7 @@
 
 #include "config/catalog/large_delta_encoder.h"
 #include "config/context.h"
-#include "messages/changes.pb.h"
+#include "messages/change_tail.h"
 #include "rpc/server.h"
 
 namespace waybill::config {
@@ -37,6 +37,7 @@ class ReadService {
   // Lets one large reply through per turn of the loop, so that heartbeats pass between them.
   Mutex large_reply_mutex_;
   LargeDeltaEncoder large_deltas_;
+  messages::ChangeTail change_tail_;
 };
 
 }  // namespace waybill::config

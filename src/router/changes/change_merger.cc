@@ -21,27 +21,55 @@ constexpr std::size_t max_fetch_bytes = 512 * kibibyte;
 // A removed shard that fails for this long has been stopped, and is not only electing a primary.
 constexpr Duration removed_shard_timeout = 2s;
 
-std::size_t get_size(const Change& change) {
-  return sizeof(change) + change.document().size() + change.update_description().size();
+// Returns null if the router does not know the shard.
+replication::ReplicaSetClient* find_client(Services& services, std::uint32_t source_id) {
+  if (source_id == config_source_id) return &services.config_client;
+  ShardState* shard = services.shards.find_shard(ShardId{source_id});
+  return shard == nullptr ? nullptr : shard->client.get();
 }
 
 Task<Result<ChangesReply>> call_source(Services& services, std::uint32_t source_id,
                                        replication::ReplicaSetClient* client,
                                        ChangesRequest request, MonotonicTime deadline) {
-  if (source_id == config_source_id) client = &services.config_client;
+  if (client == nullptr) client = find_client(services, source_id);
   if (client == nullptr) {
-    ShardState* shard = services.shards.find_shard(ShardId{source_id});
-    if (shard == nullptr) {
-      CO_RETURN_IF_ERROR(co_await services.shards.reload_shards(deadline));
-      co_return make_error(ErrorCode::unavailable, "the address of shard {} is unknown", source_id);
-    }
-    client = shard->client.get();
+    CO_RETURN_IF_ERROR(co_await services.shards.reload_shards(deadline));
+    co_return make_error(ErrorCode::unavailable, "the address of shard {} is unknown", source_id);
   }
   co_return co_await messages::fetch_changes(services.runtime, services.rpc_client, *client,
                                              std::move(request), deadline);
 }
 
 }  // namespace
+
+std::size_t get_size(const Change& change) {
+  return sizeof(change) + change.document().size() + change.update_description().size();
+}
+
+void ChangeMerger::set_scopes(const std::vector<std::string>& scopes) {
+  selection_.Clear();
+  if (scopes.size() == 1) {
+    selection_.set_scope(scopes.front());
+  } else if (!scopes.empty() && !scopes.front().empty()) {
+    selection_.mutable_scopes()->Add(scopes.begin(), scopes.end());
+  }
+}
+
+std::optional<std::map<std::uint32_t, ChangeMerger::WaitPosition>>
+ChangeMerger::list_wait_positions(Services& services) const {
+  std::map<std::uint32_t, WaitPosition> positions;
+  for (const auto& [id, source] : sources_) {
+    const replication::ReplicaSetClient* client = find_client(services, id);
+    if (client == nullptr || source.removal_time || source.cursor.next_index == 0)
+      return std::nullopt;
+    const replication::ReplicaSet& set = client->get_replica_set();
+    const auto member =
+        std::ranges::find(set.members(), source.primary_name, &replication::Member::name);
+    if (member == set.members().end()) return std::nullopt;
+    positions[id] = {{member->name(), member->address(), set.id()}, source.cursor.next_index};
+  }
+  return positions;
+}
 
 Task<Status> ChangeMerger::open(Context& context, std::optional<ResumeToken> start,
                                 bool is_resumed) {
@@ -143,13 +171,12 @@ Task<Status> ChangeMerger::fetch_from_source(Context& context, std::uint32_t sou
                                              HybridTime through_time, std::size_t max_bytes) {
   Services& services = context.services;
   Source& source = sources_.at(source_id);
-  ChangesRequest request;
+  ChangesRequest request = selection_;
   request.set_after_time(to_underlying(std::max(after_time_, source.start_time)));
   request.set_is_resumed(is_resumed_);
   source.cursor.fill_request(request);
   request.set_through_time(to_underlying(source.removal_time.value_or(through_time)));
   request.set_max_bytes(max_bytes);
-  request.set_scope(scope_);
   const MonotonicTime deadline = context.get_deadline();
   const MonotonicTime removal_deadline =
       std::min(deadline, services.runtime.get_deadline_after(removed_shard_timeout));
@@ -225,6 +252,7 @@ Status ChangeMerger::accept_reply(Services& services, Source& source, ChangesRep
   source.complete_time = std::max(source.complete_time, HybridTime{reply.complete_time()});
   source.cursor.advance(reply);
   source.is_truncated = reply.is_truncated();
+  source.primary_name = reply.primary_name();
   recoveries_.insert(recoveries_.end(), reply.recoveries().begin(), reply.recoveries().end());
   latest_time_ = std::max(latest_time_, source.complete_time);
   for (Change& change : *reply.mutable_changes()) {

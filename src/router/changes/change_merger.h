@@ -25,8 +25,20 @@ class ChangeMerger {
     messages::Change change;
   };
 
+  // Where a source's primary can be asked to report its next change.
+  struct WaitPosition {
+    rpc::Peer primary;
+    replication::LogIndex next_index = 0;
+  };
+
   // `scope` is ChangesRequest.scope.
-  explicit ChangeMerger(std::string scope) : scope_(std::move(scope)) {}
+  explicit ChangeMerger(std::string scope) { selection_.set_scope(std::move(scope)); }
+
+  // Selects the union of the sorted `scopes`, exactly for the changes after get_latest_time().
+  // Requires that no fetch is running.
+  void set_scopes(const std::vector<std::string>& scopes);
+  // A request with only the scopes.
+  const messages::ChangesRequest& get_selection() const { return selection_; }
 
   // Starts with the changes after the complete time of `start`. Without one, starts between the
   // writes that were acknowledged before the call and those that begin after it. `is_resumed`
@@ -41,12 +53,22 @@ class ChangeMerger {
 
   // Every change up to this time has been fetched.
   HybridTime get_complete_time() const;
+  // No source has reported a later complete time.
+  HybridTime get_latest_time() const { return latest_time_; }
+  // Makes `advances_idle_logs` reach `time`, which some source has completed.
+  void observe_time(HybridTime time) { latest_time_ = std::max(latest_time_, time); }
+  // By source. Returns nullopt if some source can only be polled.
+  std::optional<std::map<std::uint32_t, WaitPosition>> list_wait_positions(
+      Services& services) const;
   // Returns `token` with its config_set_id and recovery_time. Requires a position up to
   // get_complete_time().
   ResumeToken add_history(ResumeToken token) const;
   // True if a source had more changes than the last fetch returned.
   bool is_behind() const;
   std::size_t get_buffered_bytes() const { return buffered_bytes_; }
+  // From the start of one fetch to the next, unless is_behind(). It is half of the target for the
+  // p99 delay. A change that waits for another busy log needs two fetches, which share it.
+  Duration get_poll_interval() const { return buffered_bytes_ > 0 ? 25ms : 50ms; }
 
  private:
   struct Source {
@@ -55,6 +77,8 @@ class ChangeMerger {
     HybridTime complete_time{};
     messages::ChangeCursor cursor;
     bool is_truncated = false;
+    // Of the last reply.
+    std::string primary_name;
     // A set that is removed and added again is two shards with one log. Each has only the changes
     // after its start_time, which is zero if it precedes the stream, and up to its removal_time.
     HybridTime start_time{};
@@ -80,7 +104,7 @@ class ChangeMerger {
   void accept_removal(Services& services, const messages::Change& removal);
   void set_removal_time(Source& source, HybridTime time);
 
-  std::string scope_;
+  messages::ChangesRequest selection_;
   // The arguments of open.
   std::optional<ResumeToken> start_;
   bool is_resumed_ = false;
@@ -98,5 +122,8 @@ class ChangeMerger {
   bool has_all_sources_ = false;
   std::size_t buffered_bytes_ = 0;
 };
+
+// Estimates the memory of a change that a stream can return.
+std::size_t get_size(const messages::Change& change);
 
 }  // namespace waybill::router

@@ -5,6 +5,7 @@
 
 #include "messages/collection_metadata.h"
 #include "router/changes/change_event.h"
+#include "router/changes/change_feed.h"
 #include "router/changes/change_stream_options.h"
 #include "router/read/query_plan.h"
 
@@ -19,9 +20,9 @@ constexpr std::size_t chunk_event_count = 64;
 // accept one above max_small_document_bytes.
 constexpr std::size_t large_lookup_count = 2;
 constexpr std::size_t max_small_document_bytes = 256 * kibibyte;
-// Between two fetches of a stream that has caught up. It is half of the target for the p99 delay.
-constexpr Duration poll_interval = 50ms;
 
+// It reads with its own ChangeMerger until it has caught up with the router's ChangeFeed, and again
+// whenever the feed cannot continue from its position.
 class ChangeStream final : public DocumentSource {
  public:
   ChangeStream(ChangeStreamOptions options, QueryPlan plan, bool has_stages)
@@ -53,7 +54,9 @@ class ChangeStream final : public DocumentSource {
                                std::vector<std::string>& output) override {
     Runtime& runtime = context.services.runtime;
     const MonotonicTime await_deadline = context.start_time + context.await_time;
-    for (bool is_first_fetch = true;; is_first_fetch = false) {
+    // Many streams never get a getMore.
+    const bool may_subscribe = std::exchange(has_returned_batch_, true);
+    for (bool is_first_fetch = true, is_awaiting = true;;) {
       CO_RETURN_IF_ERROR(co_await release_events(context, requested_count, output));
       if (!output.empty() || is_exhausted()) co_return Status();
       if (!pending_events_.empty()) {
@@ -61,15 +64,28 @@ class ChangeStream final : public DocumentSource {
         if (runtime.get_monotonic_time() > await_deadline) co_return Status();
         continue;
       }
+      if (may_subscribe && !uses_feed_ && !merger_.is_behind()) join_feed(context.services);
+      if (uses_feed_ && !subscription_->is_valid())
+        CO_RETURN_IF_ERROR(co_await leave_feed(context));
+      if (uses_feed_) {
+        if (!is_awaiting) co_return Status();
+        CO_ASSIGN_OR_RETURN(is_awaiting, co_await subscription_->wait_for_change(context.start_time,
+                                                                                 await_deadline));
+        continue;
+      }
+      const MonotonicTime next_fetch_time = last_fetch_time_ + merger_.get_poll_interval();
       if (!merger_.is_behind()) {
-        if (!is_first_fetch && get_next_fetch_time() > await_deadline) break;
-        co_await sleep_until(runtime, get_next_fetch_time());
+        if (!is_first_fetch && next_fetch_time > await_deadline) break;
+        co_await sleep_until(runtime, next_fetch_time);
       } else if (!is_first_fetch && runtime.get_monotonic_time() > await_deadline) {
         break;
       }
       const MonotonicTime fetch_time = runtime.get_monotonic_time();
-      // The token of a quiet stream must advance too, or busy logs would be trimmed past it.
-      CO_RETURN_IF_ERROR(co_await merger_.fetch_changes(context, is_first_fetch));
+      // The token of a quiet stream must advance, to reach the feed and to stay within busy logs.
+      const bool advances_idle_logs =
+          std::exchange(is_first_fetch, false) ||
+          (subscription_ && subscription_->find_start_time() > position_.time);
+      CO_RETURN_IF_ERROR(co_await merger_.fetch_changes(context, advances_idle_logs));
       last_fetch_time_ = fetch_time;
     }
     co_await sleep_until(runtime, await_deadline);
@@ -80,27 +96,63 @@ class ChangeStream final : public DocumentSource {
   std::size_t get_buffered_bytes() const override {
     std::size_t byte_count = merger_.get_buffered_bytes();
     for (const PendingEvent& event : pending_events_) {
-      byte_count += event.item.change.ByteSizeLong() + event.current_document.size();
+      byte_count += event.item->change.ByteSizeLong() + event.current_document.size();
     }
     return byte_count;
   }
   bool is_tailable() const override { return true; }
   std::string get_resume_token() const override {
-    return (pending_events_.empty() ? merger_.add_history(position_) : last_built_token_)
-        .to_document();
+    return (pending_events_.empty() ? get_position() : last_built_token_).to_document();
   }
 
  private:
   struct PendingEvent {
-    ChangeMerger::Item item;
+    ChangePointer item;
     bool needs_lookup = false;
     // Of a completed look-up; no bytes if the document is gone.
     std::string current_document;
   };
 
-  // A change that waits for another busy log needs two fetches, which share one interval.
-  MonotonicTime get_next_fetch_time() const {
-    return last_fetch_time_ + poll_interval / (merger_.get_buffered_bytes() > 0 ? 2 : 1);
+  ResumeToken get_position() const {
+    return uses_feed_ ? position_ : merger_.add_history(position_);
+  }
+
+  // Sets uses_feed_ if the feed can continue from the position, and otherwise prepares that.
+  // Requires that every released change has been popped.
+  void join_feed(Services& services) {
+    // No source need have reached the client's start yet.
+    if (position_ == options_.start || position_.source_id != ResumeToken::no_source_id) return;
+    if (!subscription_ || subscription_->is_closed())
+      subscription_ = services.change_feed->subscribe(options_.scope);
+    if (const auto start_time = subscription_->find_start_time()) merger_.observe_time(*start_time);
+    if (!subscription_->seek(get_position())) return;
+    WAYBILL_PROBE(services.runtime, "stream_joined_feed");
+    position_ = get_position();
+    merger_ = ChangeMerger(options_.scope);
+    uses_feed_ = true;
+  }
+
+  Task<Status> leave_feed(Context& context) {
+    WAYBILL_PROBE(context.services.runtime, "stream_left_feed");
+    ChangeMerger merger(options_.scope);
+    CO_RETURN_IF_ERROR(co_await merger.open(context, position_, /*is_resumed=*/true));
+    merger_ = std::move(merger);
+    subscription_.reset();
+    uses_feed_ = false;
+    co_return Status();
+  }
+
+  // Returns null, and advances the position, if every released change has been popped.
+  ChangePointer pop_change() {
+    if (uses_feed_) {
+      ChangePointer item = subscription_->pop_change();
+      if (!item) position_ = std::max(position_, subscription_->get_position());
+      return item;
+    }
+    if (std::optional<ChangeMerger::Item> item = merger_.pop_change())
+      return std::make_shared<const ChangeMerger::Item>(*std::move(item));
+    position_ = std::max(position_, ResumeToken::make_after(merger_.get_complete_time()));
+    return nullptr;
   }
 
   // Appends the events of the released changes, up to a batch of them.
@@ -124,13 +176,10 @@ class ChangeStream final : public DocumentSource {
   }
 
   // Returns the next released change, and advances the position.
-  std::optional<ChangeMerger::Item> pop_next_change() {
+  ChangePointer pop_next_change() {
     while (!is_invalidated_) {
-      std::optional<ChangeMerger::Item> item = merger_.pop_change();
-      if (!item) {
-        position_ = std::max(position_, ResumeToken::make_after(merger_.get_complete_time()));
-        break;
-      }
+      ChangePointer item = pop_change();
+      if (!item) break;
       if (item->token < position_) continue;
       const bool is_new = item->token > position_;
       // Only releases before 0.2.0 returned this token, and `invalidate` must follow it.
@@ -140,16 +189,16 @@ class ChangeStream final : public DocumentSource {
       position_.is_invalidation = is_invalidated_;
       if (is_new && !is_hidden(item->change)) return item;
     }
-    return std::nullopt;
+    return nullptr;
   }
 
   // Fills pending_events_ with the next released changes, and looks up their small documents.
   Task<Status> take_next_changes(Context& context) {
     while (pending_events_.size() < chunk_event_count) {
-      std::optional<ChangeMerger::Item> item = pop_next_change();
+      ChangePointer item = pop_next_change();
       if (!item) break;
       const bool needs_lookup = options_.looks_up_updates && item->change.kind() == Change::UPDATE;
-      pending_events_.push_back({*std::move(item), needs_lookup});
+      pending_events_.push_back({std::move(item), needs_lookup});
     }
     co_return co_await look_up_documents(context, chunk_event_count, max_small_document_bytes);
   }
@@ -162,7 +211,7 @@ class ChangeStream final : public DocumentSource {
     for (PendingEvent& event : pending_events_) {
       if (!event.needs_lookup || events.size() == max_count) continue;
       events.push_back(&event);
-      lookups.push_back(look_up_document(context, event.item.change, max_bytes));
+      lookups.push_back(look_up_document(context, event.item->change, max_bytes));
     }
     std::vector<Result<std::string>> results =
         co_await when_all(context.services.runtime, std::move(lookups));
@@ -175,12 +224,12 @@ class ChangeStream final : public DocumentSource {
   }
 
   std::string build_event(const PendingEvent& event) const {
-    if (!options_.looks_up_updates || event.item.change.kind() != Change::UPDATE) {
-      return build_change_event(event.item);
+    if (!options_.looks_up_updates || event.item->change.kind() != Change::UPDATE) {
+      return build_change_event(*event.item);
     }
     const std::string& current = event.current_document;
     return build_change_event(
-        event.item, current.empty() ? document::null_value : DocumentView(current).as_value());
+        *event.item, current.empty() ? document::null_value : DocumentView(current).as_value());
   }
 
   // The events exceed default_batch_bytes by at most the last.
@@ -193,7 +242,7 @@ class ChangeStream final : public DocumentSource {
         CO_RETURN_IF_ERROR(co_await look_up_documents(context, large_lookup_count, std::nullopt));
       }
       byte_count += events.emplace_back(build_event(pending_events_.front())).size();
-      last_built_token_ = pending_events_.front().item.token;
+      last_built_token_ = pending_events_.front().item->token;
       pending_events_.pop_front();
       co_await yield_if_needed(context.services.runtime, count_work_units(events.back().size()));
     }
@@ -241,7 +290,11 @@ class ChangeStream final : public DocumentSource {
   // Holds the stages after $changeStream.
   const QueryPlan plan_;
   const bool has_stages_;
+  // Unused while uses_feed_, which requires a subscription.
   ChangeMerger merger_;
+  std::optional<ChangeFeed::Subscription> subscription_;
+  bool uses_feed_ = false;
+  bool has_returned_batch_ = false;
   // Every event up to this position has been returned or filtered out, or is pending.
   ResumeToken position_;
   MonotonicTime last_fetch_time_{};

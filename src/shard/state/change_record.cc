@@ -111,7 +111,7 @@ void decode_records(std::span<const MutationView> mutations,
     if (mutations[index].kind != MutationKind::change_record) continue;
     const DocumentView record(mutations[index].key);
     ++ordinal;
-    if (!messages::is_in_scope(request.scope(), record.get("n").as_string())) continue;
+    if (!messages::is_in_scope(request, record.get("n").as_string())) continue;
     Change& change = *reply.add_changes();
     change.set_ordinal(ordinal);
     decode_record(record, mutations[index - 1], request.is_for_restore(), change);
