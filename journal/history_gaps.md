@@ -20,6 +20,9 @@ erases that evidence, so the config service sends no step until the shard has lo
 | A gap as an entry that changes the shard's state, which readers consult at the recovery's entry | **Chosen.** It needs no new kind of entry, and release 0.2.0 preserves it, so no cluster version gates it. |
 | The last donated migration of each shard in the catalog | Exact, but unknown for earlier moves and after `recover-config`, so the versions would be needed too. |
 
+My first version logged a false gap in one of 200 seeds: a collection's creation finished between the shard's report and the comparison. The shard now asks again if its
+state has changed meanwhile.
+
 A collection that was dropped after the lost move causes no gap; none of its writes is live. A recovery that a primary of 0.2.0 won counts as a gap only if it was lossy, so that earlier
 power cuts do not end streams at the upgrade.
 

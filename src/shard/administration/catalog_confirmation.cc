@@ -66,8 +66,14 @@ Task<Status> CatalogConfirmation::request_confirmation() {
   CO_ASSIGN_OR_RETURN(const messages::ConfirmShardReply reply,
                       co_await config_.call_primary_idempotent(config_methods::confirm_shard,
                                                                request, get_deadline()));
-  if (reply.lacks_migration())
+  if (reply.lacks_migration()) {
+    // The catalog may include an operation that this shard has completed since the request.
+    if (make_request(context_).catalog().SerializeAsString() !=
+        request.catalog().SerializeAsString()) {
+      co_return Status();
+    }
     co_return co_await log_history_gap("the shard has lost a change of its ranges");
+  }
   if (!reply.difference().empty())
     co_return make_error(ErrorCode::shard_behind, "it lacks {}", reply.difference());
   if (reply.has_users()) CO_RETURN_IF_ERROR(co_await commit_users(context_, reply.users()));

@@ -136,6 +136,22 @@ TEST_F(HistoryGapScenario, PowerCutOfAFencedDonorLeavesNoGap) {
   EXPECT_EQ(count_events(position), 1);
 }
 
+TEST_F(HistoryGapScenario, CreationThatOvertakesTheComparisonLeavesNoGap) {
+  const std::string position = read_position();
+  ASSERT_TRUE(run_task(connect_client(0).administration.run_command(
+                           "admin", "{'enableSharding': 'depot', 'primaryShard': 'shard0'}"))
+                  .is_ok);
+  MessageRule& confirmations =
+      intercept_requests(config_methods::confirm_shard.id, MessageAction::delay);
+  reboot_shard();
+  wait_for_match(confirmations);
+  ASSERT_TRUE(
+      run_task(connect_client(0).administration.run_command("depot", "{'create': 'scans'}")).is_ok);
+  confirmations.release();
+  save_event(0, resident_key);
+  EXPECT_EQ(count_events(position), 1);
+}
+
 TEST_F(HistoryGapScenario, TokenAfterAGivenUpWriteIsRefusedWithinTheSameSecond) {
   // While cluster time leads the wall clock, consecutive entries are only ticks apart.
   const HybridTime future_time{
