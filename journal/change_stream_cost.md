@@ -66,3 +66,27 @@ The last table of `docs/change_streams.md` is of 9eadc5f. Its worst windows had 
 six, the readers lowered the CPU time per operation by 5 to 7%, probably because their bulk work ends the pacing of nearly saturated routers. 9929134
 alternated with those runs, and had 1,150, 1,010 and 175 ms in the median window. On another guest, whose host withheld 5 cores, four runs of six shards
 ended with an error. The one whose output was kept had served 60,000 of the 75,000 operations/s. An earlier commit had 47, 87 and 581 ms with six shards.
+
+## Idle streams
+
+Each stream polled every primary 20 times a second, and each poll decoded that log. 3,000 streams on a collection that nobody writes, on three shards, two routers and
+three CPUs of a busy host, in one run each:
+
+| | Servers' cores without load | Shards' cores at a quarter of capacity, without and with the streams | Read p99, ms |
+|---|---|---|---|
+| cb28899 | 2.22 | 0.55, 2.18 | 10.9, 45.1 |
+| One feed per router | 0.07 | 0.53, 0.59 | 15.0, 13.8 |
+
+| Option | Result |
+|---|---|
+| A feed of every change | Each router with one idle stream would receive the whole main job. Not built. |
+| A feed per collection | Streams on distinct collections would share nothing. Not built. |
+| One feed for the union of the scopes, which polls | 200 routers would still decode each log 200 times. |
+| Shards push changes and closed times | Shards would keep state and buffers per router, and every failure would need a second protocol. Not built. |
+| The union, an open request that only says when to poll, and one summary of the log's tail per primary | **Chosen.** The polls and their checks are unchanged. |
+
+A stream joins the feed and leaves it by its resume token, so the feed needs no back pressure and no errors of its own. An empty batch still waits for a poll that began after its `getMore`;
+otherwise a stream would hide an unreachable shard.
+
+A feed that has changes polls every shard with all of its scopes, so thousands of distinct scopes beside a busy one make those requests large. That case, 60 shards and the delay of
+events were not measured.

@@ -101,6 +101,7 @@ void draw_router_options(ParameterSource& source, node::Settings& settings) {
   DRAW_PARAMETER(source, settings, router.write_round_statement_count, 2, 1024);
   DRAW_PARAMETER(source, settings, router.scan_round_bytes, kibibyte, 4 * mebibyte);
   DRAW_PARAMETER(source, settings, router.max_listed_range_count, 1, 64);
+  DRAW_PARAMETER(source, settings, router.change_feed_bytes, 0, 4 * kibibyte, 8 * mebibyte);
   DRAW_PARAMETER(source, settings, router.routing.use_carried_deltas, false, true, true);
   DRAW_PARAMETER(source, settings, router.replica_set_client.discovery_delay, 20ms, 100ms, 1s);
 }

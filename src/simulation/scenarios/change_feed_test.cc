@@ -29,6 +29,8 @@ class ChangeFeedScenario : public Scenario {
 
   void TearDown() override {
     consumer_tasks_.cancel_all();
+    // The recovery check expects only the fixture's documents.
+    run_command("depot", "{'dropDatabase': 1}");
     Scenario::TearDown();
   }
 
