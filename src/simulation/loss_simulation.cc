@@ -73,8 +73,9 @@ Task<Status> LossSimulation::run_phases() {
   CO_RETURN_IF_ERROR(
       co_await cluster_.register_shards(runtime_.get_deadline_after(recovery_timeout)));
   CO_RETURN_IF_ERROR(co_await create_loss());
-  if (rolls_back_load_) co_await roll_back_during_load();
   TaskGroup tasks(runtime_);
+  tasks.spawn(gap_check_.run_streams(HybridTime{manifest_.time()}));
+  if (rolls_back_load_) co_await roll_back_during_load();
   fault_injector_.start();
   tasks.spawn(run_client());
   tasks.spawn(run_moves());
@@ -101,6 +102,7 @@ Task<Status> LossSimulation::create_loss() {
   };
   for (Key key = 0; key < key_count; ++key) CO_RETURN_IF_ERROR(co_await set_version(key, 1));
   if (loss_kind_ == "lost_arrival") CO_RETURN_IF_ERROR(co_await move_upper_range("shard1"));
+  CO_RETURN_IF_ERROR(co_await gap_check_.record_position());
   co_await sleep_for(runtime_, 1s);
   const Disks disks = capture_disks();
   CO_RETURN_IF_ERROR(co_await move_upper_range("shard1"));

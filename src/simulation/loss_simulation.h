@@ -6,6 +6,7 @@
 #include "backup/job.h"
 #include "simulation/client.h"
 #include "simulation/fault_injector.h"
+#include "simulation/history_gap_check.h"
 #include "simulation/simulation.h"
 
 namespace waybill::simulation {
@@ -54,6 +55,7 @@ class LossSimulation {
   simulated_runtime::Random random_;
   replication::ReplicaSetClient config_;
   Client client_;
+  HistoryGapCheck gap_check_{cluster_, recorder_};
   std::string loss_kind_;
   bool rolls_back_load_;
   backup::Manifest manifest_;
