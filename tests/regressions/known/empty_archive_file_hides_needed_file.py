@@ -52,7 +52,7 @@ def case():
 
 def run_outage(clocks, disk):
     with (
-        Cluster(1, 1) as cluster,
+        Cluster(1, 1, log_retention_ms=2 * OUTAGE_S * 1000) as cluster,
         Archiver(cluster, BASE_PORT + 190, os.path.join(disk, "archive")) as archiver,
     ):
         client = cluster.connect()
