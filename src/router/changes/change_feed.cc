@@ -27,9 +27,7 @@ ChangeFeed::ChangeFeed(Services& services)
           "waybill_change_feed_scopes", "Collections and databases that caught-up streams watch.")),
       fetch_count_(services.runtime.get_metrics().get_counter(
           "waybill_change_feed_fetches_total", "Polls of all shards for the caught-up streams.")),
-      tasks_(services.runtime, WorkClass::bulk) {
-  tasks_.spawn(run_feed());
-}
+      tasks_(services.runtime, WorkClass::bulk) {}
 
 ChangeFeed::Subscription ChangeFeed::subscribe(const std::string& scope) {
   std::shared_ptr<Topic>& topic = topics_[scope];
@@ -37,6 +35,7 @@ ChangeFeed::Subscription ChangeFeed::subscribe(const std::string& scope) {
     topic = std::make_shared<Topic>(services_.runtime);
     has_new_scopes_ = true;
     work_added_.notify_all();
+    if (tasks_.get_task_count() == 0) tasks_.spawn(run_feed());
   }
   Subscription subscription(*this, topic);
   subscription.record_use();
