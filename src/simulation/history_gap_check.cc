@@ -29,6 +29,9 @@ Task<CommandResult> HistoryGapCheck::open_stream(std::string options) {
 }
 
 Task<Status> HistoryGapCheck::record_position() {
+  // A log of a single block holds no entry before the one that closes a stream's start.
+  if (cluster_.get_settings().replication.log_window_bytes <= direct_io_alignment)
+    co_return Status();
   const CommandResult result = co_await open_stream("");
   if (!result.is_ok) {
     co_return make_error(ErrorCode::operation_failed, "cannot open a change stream: {}",
@@ -40,7 +43,7 @@ Task<Status> HistoryGapCheck::record_position() {
 
 Task<> HistoryGapCheck::run_streams(HybridTime lost_time) {
   Runtime& runtime = cluster_.get_client_runtime();
-  while (true) {
+  while (!token_.empty()) {
     CommandResult result = co_await open_stream(", 'resumeAfter': " + token_);
     while (result.is_ok) {
       const HybridTime time = router::ResumeToken::parse(get_batch_token(result)).value().time;

@@ -24,7 +24,7 @@ class HistoryGapCheck {
   Cluster& cluster_;
   Recorder& recorder_;
   Session session_;
-  // JSON.
+  // JSON. Empty if the logs are too short for a stream.
   std::string token_;
 };
 

@@ -85,6 +85,7 @@ class ChangeFeedScenario : public Scenario {
 TEST_F(ChangeFeedScenario, IdleStreamsShareOneRequestPerSecondAndSource) {
   insert_document("idle7");
   std::vector<Consumer*> consumers;
+  consumers.reserve(20);
   for (int index = 0; index < 20; ++index)
     consumers.push_back(&start_consumer(fmt::format("idle{}", index)));
   world_.run_for(2s);
