@@ -65,6 +65,10 @@ The queue is also invisible, in the sockets. The loop measures it with an event 
 In the first row the clients that were set aside timed out and reconnected. The kernel queued 4,096 connections, more than a second of work, so the router
 served only closed ones. With a timeout of 10 s at 300%, goodput was 80% to 100%.
 
+Refusals for a shard can saturate a router too. One router served 20,000 requests a second and refused 28,000, most of them retries, and then deferred the requests
+of healthy shards. So such a refusal now waits in the backlog whenever input waits for 3 ms. On the busy host, the longest healthy read of each quarter second fell from 40-370 ms to 16-37 ms,
+except in the reader's first 1.5 s, where it still reached 300 ms; with a threshold of 10 ms it was mostly 20-50 ms. That start was not explained.
+
 ## A slow machine
 
 | Option | Assessment |
@@ -75,3 +79,20 @@ served only closed ones. With a timeout of 10 s at 300%, goodput was 80% to 100%
 
 First attempt: steps per second of elapsed time. An overloaded primary's loop gave the computation a twentieth of its time, so equal machines handed over to one another.
 Only the time inside the steps counts now. Second attempt: a quantum per turn took over 4 s on a loop with long turns, so it runs in slices of 5 ms.
+
+## Results on a quiet machine
+
+`benchmarks/overload.js --quota 0.3 --duration 4`, before refusals could wait:
+
+| Case | This design | cb28899 |
+|---|---|---|
+| A shard at 100% to 300%, one complete run | Goodput of 84% to 124%, with three cells below the target of 90%; admitted p99 of 72 to 83 ms | 4.5% to 61% with a timeout of 250 ms |
+| Recovery, three runs | 2, 3 and 2 s | 2 s, never and 3 s |
+| Other shards' p99 beside a slow shard, three runs | **424 to 937 ms** (Node) and **463 to 1,150 ms** (PyMongo) | 41 to 83 ms and 22 to 24 ms |
+
+The last row is the saturated router above; at that quota, cb28899's queue does not fill the pool. With a quota of 0.1 on the busy host, the other shards kept all of their throughput
+at a p99 of 44 and 10 ms, against 62% at 1.7 and 2.3 s. Two of three runs of the first row ended early, because the next load started while the shard was still shedding.
+
+Still missed, on the busy host: with a timeout of 250 ms and back-off, a shard's goodput at 150% was 67%, probably because the last retry is admitted just before its client gives up, and a
+router's was 63% to 75%. A closed loop of 6,000 connections on 15 shards and 50 routers that shared three CPUs served 19,400 requests a second with 117,000 retries, against 26,700 on cb28899, in one run
+during which the host's load rose. Where nodes share CPUs, refusals take the time of answers.

@@ -1,6 +1,7 @@
 // A loaded cluster in which some nodes have little CPU time, so that one host can overload them.
 import { readFile } from 'node:fs/promises';
 import path from 'node:path';
+import { setTimeout as sleep } from 'node:timers/promises';
 import { getReport, startLoad, startMeasuredCluster } from '../measurement.js';
 import { CpuQuota } from './cpu_quota.js';
 
@@ -9,6 +10,8 @@ import { CpuQuota } from './cpu_quota.js';
  * @typedef {import('../../tests/harness/cluster.js').NodeStatus} NodeStatus
  * @typedef {import('../measurement.js').ClusterFlagValues & {quota: string, duration: string, connections: string}} Options
  */
+
+const recoveryMs = 2000;
 
 export class LimitedCluster {
   /** @type {CpuQuota[]} */
@@ -78,6 +81,8 @@ export class LimitedCluster {
    */
   async runLoad(flags, injectFault) {
     const { warmup = 2, duration = Number(this.options.duration) } = flags;
+    // The previous run's overload must have ended.
+    await sleep(recoveryMs);
     const bench = this.startLoad({ warmup, duration, ...flags });
     await Promise.race([bench.waitUntilRunning(), bench.result]);
     const timer = setTimeout(
@@ -85,7 +90,7 @@ export class LimitedCluster {
       1000 * (Number(warmup) + Number(duration)),
     );
     if (injectFault) {
-      await new Promise((resolve) => setTimeout(resolve, 1000 * Number(warmup)));
+      await sleep(1000 * Number(warmup));
       await injectFault();
     }
     await getReport(bench).finally(() => clearTimeout(timer));

@@ -170,6 +170,7 @@ CommandOutcome finish_reply(Context& context, const wire::Message& message, bool
   append_cluster_times(context);
   CommandOutcome outcome{context.reply.finish()};
   wire::finish_frame(outcome.frame, 0);
+  outcome.is_shed = context.admission.is_shed && !context.admission.is_router_excess;
   outcome.should_repeat =
       is_success && context.should_repeat && (message.flags & wire::exhaust_allowed_flag) != 0;
   if (outcome.should_repeat) {

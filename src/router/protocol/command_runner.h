@@ -14,6 +14,8 @@ struct CommandOutcome {
   // The reply has moreToCome set: run the command again.
   bool should_repeat = false;
   bool should_close = false;
+  // The router has refused the command for an overloaded shard.
+  bool is_shed = false;
 };
 
 // Parses, admits and executes one request, and encodes its reply or error.

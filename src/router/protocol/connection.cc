@@ -91,7 +91,9 @@ Task<> Connection::serve() {
       }
       continue;
     }
-    if (services_.request_backlog.should_defer_request()) co_await defer_request();
+    if (services_.request_backlog.should_defer_request()) {
+      state_.has_excess_request = co_await wait_in_backlog();
+    }
     co_await begin_request(services_.runtime);
     if (!state_.is_trusted) {
       // A burst of logins must not delay the clients that have logged in.
@@ -112,6 +114,9 @@ Task<> Connection::serve() {
     do {
       const std::int32_t reply_id = allocate_reply_id();
       outcome = co_await run_command(services_, state_, *message, reply_id);
+      if (outcome.is_shed && services_.request_backlog.should_defer_refusal()) {
+        co_await wait_in_backlog();
+      }
       if (outcome.should_close) close_connection("closed by the failCommand fail point");
       if (!state_.is_closed) services_.connection_limiter.set_client(*this, get_client_key(state_));
       send_reply(std::move(outcome.frame));
@@ -126,10 +131,10 @@ Task<> Connection::serve() {
   }
 }
 
-Task<> Connection::defer_request() {
+Task<bool> Connection::wait_in_backlog() {
   RequestBacklog::Ticket ticket(services_.request_backlog, state_.changed);
   while (!ticket.is_released() && !is_finished()) co_await state_.changed.wait();
-  state_.has_excess_request = ticket.is_shed();
+  co_return ticket.is_shed();
 }
 
 Task<> Connection::grow_frame() {

@@ -40,7 +40,8 @@ class Connection final : public ListHook<>,
   std::size_t receive_frame(std::string_view data);
   // The next capacity of frame_, if it must hold `received_bytes`.
   std::size_t select_frame_capacity(std::size_t received_bytes) const;
-  Task<> defer_request();
+  // Returns true if the RequestBacklog sheds the request.
+  Task<bool> wait_in_backlog();
   Task<> grow_frame();
   void resume_stream();
   Task<> prepare_large_request();

@@ -8,7 +8,7 @@ namespace {
 // Requests are deferred in the proportion by which their wait for the loop exceeds this.
 constexpr Duration max_delay = 40ms;
 // Below this wait, the loop has time for deferred requests.
-constexpr Duration spare_delay = 10ms;
+constexpr Duration spare_delay = 3ms;
 // A request that has been deferred for longer is shed, unless the loop has time for it.
 constexpr Duration max_deferral = 1s;
 // Requests released in a turn with time to spare, and in another, which reads 64 new ones.
@@ -47,6 +47,10 @@ bool RequestBacklog::should_defer_request() {
   if (excess_ < 1) return false;
   --excess_;
   return true;
+}
+
+bool RequestBacklog::should_defer_refusal() const {
+  return !tickets_.empty() || measure_delay() >= spare_delay;
 }
 
 Task<> RequestBacklog::release_requests() {
