@@ -154,7 +154,7 @@ void register_recovery_command(ClusterCommands& commands) {
   add_target_options(recover, commands.get_arguments().target);
   recover
       .add_option("--backup", commands.get_arguments().backup_directory,
-                  "A backup, for its users and its list of shards")
+                  "A backup, for its list of shards, and its users if no shard has a copy")
       ->type_name("DIRECTORY");
   recover
       .add_option("--shard", commands.get_arguments().shards, "Every shard, in place of that list")

@@ -34,7 +34,7 @@ messages::ShardList make_shard_list(const Catalog& catalog) {
   messages::ShardList list;
   *list.mutable_former_config_set_ids() = catalog.cluster.former_config_set_ids();
   for (const auto& [id, record] : catalog.shards) *list.add_shards() = record;
-  for (const auto& [name, collection] : catalog.collections) {
+  for (const auto& [name, collection] : catalog.find_renaming_collections()) {
     if (const messages::CollectionSummary* replaced = find_replaced_collection(collection.record)) {
       messages::ShardList::PendingRename& rename = *list.add_pending_renames();
       rename.set_incarnation(collection.record.metadata().incarnation());

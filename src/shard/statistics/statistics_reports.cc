@@ -60,11 +60,16 @@ Task<Result<messages::StatisticsReply>> Statistics::get_statistics() {
   messages::StatisticsReply reply;
   // The first interval of a term holds the failover's gap, or its backlog.
   reply.set_is_load_incomplete(load_interval_count_ < 2);
-  for (const auto& [incarnation, collection] : context_.catalog.get_collections()) {
+  const auto& collections = context_.catalog.get_collections();
+  for (auto next = collections.begin(); next != collections.end();) {
+    const Collection& collection = next->second;
     messages::CollectionStatistics& added = *reply.add_collections() =
         describe_collection(collection);
     // The balancer would fill the shard, and merge the lost ranges.
     if (!collection.lost.empty()) added.set_is_size_complete(false);
+    co_await yield_if_needed(context_.runtime);
+    CO_RETURN_IF_ERROR(context_.replica.check_primary());
+    next = collections.upper_bound(IncarnationId{added.incarnation()});
   }
   co_return reply;
 }

@@ -236,6 +236,31 @@ TEST_F(RevocationScenario, AddedShardHasTheUsersBeforeItsFirstRange) {
   EXPECT_TRUE(finish_task(move).is_ok);
 }
 
+TEST_F(RevocationScenario, ResetShardHasTheUsersWhenItIsRegistered) {
+  recorder_.add_lost_set("shard2", SetLoss::emptied);
+  reboot_members("shard2", {});
+  wait_for_primary("shard2");
+  ASSERT_EQ(run_as_administrator(drop_contractor), exceeded_time_limit);
+  const auto has_history = [](const Message& message) {
+    return parse_request(shard_methods::claim_shard, message).has_history();
+  };
+  MessageRule& updates = intercept_messages({.method_id = shard_methods::claim_shard.id,
+                                             .destination = "shard2",
+                                             .predicate = has_history},
+                                            MessageAction::drop);
+  messages::AddShardRequest request;
+  request.set_name("shard2");
+  request.set_accepts_data_loss(true);
+  request.set_min_shard_id(3);
+  for (Process* member : cluster_.get_members("shard2"))
+    request.add_addresses(member->get_address());
+  const auto reset = run_task(run_catalog_command(config_methods::add_shard, request));
+  ASSERT_TRUE(reset.ok()) << reset.error().message;
+  EXPECT_EQ(send_request(shard_methods::read_users, {}, "shard2")->users_size(), 1);
+  updates.release();
+  EXPECT_EQ(run_as_administrator(drop_contractor), user_not_found);
+}
+
 TEST_F(RevocationScenario, OldConfigDisksServeNoUser) {
   const Disks old_disks = capture_disks("config");
   ASSERT_EQ(run_as_administrator(drop_contractor), success);
