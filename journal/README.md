@@ -86,6 +86,7 @@ The files describe the code at the time of the decision. [bugs/](bugs) has one w
 - [Moving a range through the log](migration.md)
 - [What delays other ranges during a migration](migration_stalls.md)
 - [The balancer](balancer.md)
+- [The config primary's turns with a large catalog](large_catalog.md)
 - [Revocations that every shard logs](revocation.md)
 - [renameCollection](rename.md)
 

@@ -1,5 +1,6 @@
 #include "routing/routing_table.h"
 
+#include <algorithm>
 #include <iterator>
 
 #include "routing/routing_delta.h"
@@ -17,9 +18,7 @@ Result<RoutingTable> RoutingTable::create(const RoutingDelta& full_map) {
                       full_map.incarnation(), full_map.from_version());
   }
   RoutingTable table;
-  table.metadata_ = full_map.metadata();
-  table.metadata_.clear_indexes();
-  table.metadata_.clear_index_version();
+  table.set_metadata(full_map.metadata());
   table.install_delta(full_map);
   return table;
 }
@@ -68,6 +67,21 @@ Status RoutingTable::apply_delta(const RoutingDelta& delta) {
   return {};
 }
 
+void RoutingTable::rename(const CollectionMetadata& metadata, const RoutingDelta& delta) {
+  CHECK(can_apply(delta) && delta.runs().empty() && delta.to_version() == metadata.key_version(),
+        "the delta to version {} does not rename version {} to key_version={}", delta.to_version(),
+        version_, metadata.key_version());
+  set_metadata(metadata);
+  install_delta(delta);
+  rename_version_ = version_;
+}
+
+void RoutingTable::set_metadata(const CollectionMetadata& metadata) {
+  metadata_ = metadata;
+  metadata_.clear_indexes();
+  metadata_.clear_index_version();
+}
+
 RoutingDelta RoutingTable::make_full_map() const {
   RoutingDelta full_map;
   full_map.set_incarnation(metadata_.incarnation());
@@ -97,7 +111,7 @@ RangeView RoutingTable::make_view(Ranges::const_iterator range) const {
   const auto next = std::next(range);
   return {range->first,
           next == ranges_.end() ? document::key_space_max : std::string_view(next->first),
-          range->second.shard, range->second.version};
+          range->second.shard, std::max(range->second.version, rename_version_)};
 }
 
 // A run begins and ends at a bound of an unchanged range, which this table therefore has.

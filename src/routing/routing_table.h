@@ -40,7 +40,7 @@ class RoutingTable {
   // Returns protocol_error unless `full_map` is a well-formed full map.
   static Result<RoutingTable> create(const RoutingDelta& full_map);
 
-  // Constant for the lifetime of the table. Has no indexes.
+  // Only `rename` changes it. Has no indexes.
   const CollectionMetadata& get_metadata() const { return metadata_; }
   IncarnationId get_incarnation() const { return IncarnationId{metadata_.incarnation()}; }
   RoutingVersion get_version() const { return version_; }
@@ -74,6 +74,10 @@ class RoutingTable {
   // Requires can_apply(delta). Takes time proportional to the change. Returns protocol_error, and
   // changes nothing, if `delta` is malformed.
   Status apply_delta(const RoutingDelta& delta);
+
+  // Installs the metadata of a rename, whose key version becomes the version of every range, and
+  // `delta`, which has no runs. Takes no time per range.
+  void rename(const CollectionMetadata& metadata, const RoutingDelta& delta);
 
   // Returns the full map from which create() builds an equal table.
   RoutingDelta make_full_map() const;
@@ -109,11 +113,14 @@ class RoutingTable {
 
   Ranges::const_iterator find_containing(std::string_view key) const;
   RangeView make_view(Ranges::const_iterator range) const;
+  void set_metadata(const CollectionMetadata& metadata);
   void replace_ranges(const RangeRun& run);
   void install_delta(const RoutingDelta& delta);
 
   CollectionMetadata metadata_;
   RoutingVersion version_{};
+  // Replaces any lower Range::version.
+  RoutingVersion rename_version_{};
   Ranges ranges_;
   absl::btree_map<ShardId, ShardState> shards_;
 };

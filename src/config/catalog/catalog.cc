@@ -21,6 +21,12 @@ void remove_from_indexes(Catalog& catalog, const Collection& collection) {
     catalog.range_counts.at(owner) -= collection.get_table().get_range_count(owner);
 }
 
+void add_collection(Catalog& catalog, Collection collection) {
+  add_to_indexes(catalog, collection);
+  std::string name = collection.get_name();
+  catalog.collections.emplace(std::move(name), std::move(collection));
+}
+
 void remove_collection(Catalog& catalog, const std::string& name,
                        std::vector<Collection>& removed) {
   auto entry = catalog.collections.extract(name);
@@ -47,11 +53,17 @@ std::vector<Collection> Catalog::apply_change(const CatalogChange& change) {
   collections.merge(staged_collections);
   for (const CollectionChange& changed : change.collections()) {
     const std::string& name = changed.record().metadata().name();
+    if (!changed.renamed_from().empty()) {
+      CHECK(collections.contains(changed.renamed_from()), "{} does not exist",
+            changed.renamed_from());
+      remove_collection(*this, changed.renamed_from(), removed);
+      add_collection(*this, {changed.record(), removed.back().ranges.take_renamed(
+                                                   changed.record().metadata(), changed.delta())});
+      continue;
+    }
     if (changed.delta().has_metadata()) {
       remove_collection(*this, name, removed);
-      const auto added =
-          collections.emplace(name, Collection{changed.record(), RangeMap(changed.delta())});
-      add_to_indexes(*this, added.first->second);
+      add_collection(*this, {changed.record(), RangeMap(changed.delta())});
       continue;
     }
     Collection& collection = collections.at(name);

@@ -107,6 +107,9 @@ class RecordParser {
       full_map.set_incarnation(metadata.incarnation());
       *full_map.mutable_metadata() = metadata;
       full_map.mutable_runs(0)->add_bounds(std::string(document::key_space_max));
+      for (std::uint64_t& version : *full_map.mutable_runs(0)->mutable_versions())
+        version = std::max(version, metadata.key_version());
+      full_map.set_to_version(std::max(full_map.to_version(), metadata.key_version()));
     }
     return std::move(change_);
   }
@@ -146,10 +149,11 @@ storage::WriteBatch make_write_batch(const Catalog& catalog, const CatalogChange
   if (change.has_cluster()) put_record(batch, make_key(cluster_tag), change.cluster());
   const auto& stored =
       catalog.staged_collections.empty() ? catalog.collections : catalog.staged_collections;
-  // First, because a rename writes the removed incarnation's ranges again.
+  // First, because a rename with a full map writes the removed incarnation's ranges again.
   for (const std::string& name : change.removed_collections()) {
     batch.remove(make_key(collection_tag, name));
-    remove_routing(batch, stored.at(name));
+    if (change.collections().empty() || change.collections(0).renamed_from() != name)
+      remove_routing(batch, stored.at(name));
   }
   for (const CollectionChange& collection : change.collections()) {
     const std::string& name = collection.record().metadata().name();

@@ -1,5 +1,6 @@
 #include "config/catalog/catalog_storage.h"
 
+#include "config/commands/rename_plans.h"
 #include "config/testing/catalog_fixture.h"
 #include "simulated_runtime/simulated_runtime.h"
 #include "storage/memory_engine.h"
@@ -43,6 +44,37 @@ TEST_F(CatalogStorageTest, LoadsWhatSplitsMergesMovesAndRekeyingStored) {
     const Collection& actual = loaded.collections.at(collection_name);
     EXPECT_EQ(actual.record.SerializeAsString(), expected.record.SerializeAsString());
     EXPECT_EQ(actual.ranges.encode_delta_since({}), expected.ranges.encode_delta_since({}));
+  }
+}
+
+TEST_F(CatalogStorageTest, RenameWithoutRangesGivesTheTableOfOneWithAFullMap) {
+  constexpr const char* target = "tracking.parcels";
+  commit_plan(plan_split(get_collection(), std::vector<std::string>{"c", "f", "m", "t"}));
+  move_interval({"c", "f"}, 2);
+  move_interval({"c", "f"}, 3);
+  messages::RenameCollectionRequest request;
+  *request.mutable_collection() = get_collection().make_reference();
+  request.set_target(target);
+  commit_plan(plan_rename(catalog_, request));
+  Catalog expected = catalog_;
+  expected.apply_change(finish_rename(catalog_, get_collection(), ClusterVersion::release_0_2));
+  commit_plan(finish_rename(catalog_, get_collection(), ClusterVersion::release_0_3));
+  EXPECT_TRUE(changes_.back().collections(0).delta().runs().empty());
+
+  const RoutingVersion key_version = get_collection(target).get_table().get_version();
+  for (const char* split_key : {"d", "p", "x"}) {
+    for (const Catalog& actual : {catalog_, store_and_load().value()}) {
+      for (const RoutingVersion version : {RoutingVersion{}, key_version}) {
+        EXPECT_EQ(actual.collections.at(target).ranges.encode_delta_since(version),
+                  expected.collections.at(target).ranges.encode_delta_since(version));
+      }
+      for (const ShardId shard : {ShardId{1}, ShardId{2}, ShardId{3}})
+        EXPECT_EQ(actual.count_owned_ranges(shard),
+                  get_collection(target).get_table().get_range_count(shard));
+      EXPECT_TRUE(actual.renaming_names.empty());
+    }
+    commit_plan(plan_split(get_collection(target), std::vector<std::string>{split_key}));
+    expected.apply_change(changes_.back());
   }
 }
 

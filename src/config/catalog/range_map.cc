@@ -31,6 +31,12 @@ void RangeMap::apply_delta(const RoutingDelta& delta) {
   encoded_delta_version_ = {};
 }
 
+RangeMap RangeMap::take_renamed(const routing::CollectionMetadata& metadata,
+                                const RoutingDelta& delta) {
+  table_.rename(metadata, delta);
+  return {std::move(table_), byte_count_};
+}
+
 void RangeMap::index_ranges(const RoutingDelta& delta) {
   for (const routing::RangeRun& run : delta.runs()) {
     for (int index = 0; index < run.versions_size(); ++index) {
@@ -42,6 +48,7 @@ void RangeMap::index_ranges(const RoutingDelta& delta) {
 }
 
 bool RangeMap::has_more_changes_than(std::size_t range_count, RoutingVersion version) const {
+  if (version == RoutingVersion{}) return table_.get_range_count() > range_count;
   if (ranges_by_version_.size() <= range_count) return false;
   auto range = ranges_by_version_.rbegin();
   for (; range_count > 0 && range->first > version; --range_count) ++range;

@@ -32,6 +32,10 @@ class RangeMap {
   // Requires a valid delta that continues the table.
   void apply_delta(const routing::RoutingDelta& delta);
 
+  // Moves the table to a new map, and calls RoutingTable::rename. This one can only be destroyed.
+  RangeMap take_renamed(const routing::CollectionMetadata& metadata,
+                        const routing::RoutingDelta& delta);
+
   // Whether more than `range_count` ranges are above `version`. Takes time proportional to that
   // count.
   bool has_more_changes_than(std::size_t range_count, RoutingVersion version) const;
@@ -45,10 +49,13 @@ class RangeMap {
   const std::string& encode_delta_since(RoutingVersion version) const;
 
  private:
+  RangeMap(routing::RoutingTable table, std::size_t byte_count)
+      : table_(std::move(table)), byte_count_(byte_count) {}
+
   void index_ranges(const routing::RoutingDelta& delta);
 
   routing::RoutingTable table_;
-  // (version, lower bound) of every range.
+  // (version, lower bound) of at least the ranges above the key version.
   absl::btree_set<std::pair<RoutingVersion, std::string>> ranges_by_version_;
   std::size_t byte_count_ = 0;
   // Empty until requested.

@@ -147,7 +147,7 @@ TEST_F(IndexPlansTest, OwnersExpireUnderTheNewNameOnlyAfterTheRename) {
   create_index(ttl_index);
   commit_plan(plan_rename_to("tracking.parcels"));
   EXPECT_EQ(get_expiries(get_collection().record.rekeyed_metadata()), Expiries{});
-  commit_plan(finish_rename(catalog_, get_collection()));
+  commit_plan(finish_rename(catalog_, get_collection(), newest_cluster_version));
   EXPECT_EQ(get_collection("tracking.parcels").record.state(), CollectionRecord::INDEXING);
   EXPECT_EQ(get_sent_expiries("tracking.parcels"), Expiries{60});
 }

@@ -82,7 +82,8 @@ CatalogChange postpone_rename(const Collection& collection, std::optional<ShardI
   return change;
 }
 
-CatalogChange finish_rename(const Catalog& catalog, const Collection& collection) {
+CatalogChange finish_rename(const Catalog& catalog, const Collection& collection,
+                            ClusterVersion cluster_version) {
   const routing::CollectionMetadata& renamed = collection.record.rekeyed_metadata();
   const routing::RoutingTable& table = collection.get_table();
   CHECK(catalog.find_collection(renamed.name()) == nullptr, "name={} is reserved", renamed.name());
@@ -100,6 +101,19 @@ CatalogChange finish_rename(const Catalog& catalog, const Collection& collection
   record.clear_replaced_collection();
   resume_indexes(record);
 
+  if (cluster_version >= ClusterVersion::release_0_3) {
+    changed.set_renamed_from(collection.get_name());
+    routing::RoutingDelta& delta = *changed.mutable_delta();
+    delta.set_incarnation(renamed.incarnation());
+    delta.set_from_version(to_underlying(table.get_version()));
+    delta.set_to_version(renamed.key_version());
+    for (const ShardId owner : table.get_owners()) {
+      routing::ShardVersionRecord& shard = *delta.add_shard_versions();
+      shard.set_shard_id(to_underlying(owner));
+      shard.set_shard_version(renamed.key_version());
+    }
+    return change;
+  }
   routing::RoutingDelta& full_map = *changed.mutable_delta() = table.make_full_map();
   *full_map.mutable_metadata() = renamed;
   full_map.set_to_version(renamed.key_version());

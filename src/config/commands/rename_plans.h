@@ -8,6 +8,7 @@
 
 #include <optional>
 
+#include "base/cluster_version.h"
 #include "config/commands/plan.h"
 
 namespace waybill::config {
@@ -28,6 +29,7 @@ const messages::CollectionSummary* find_replaced_collection(const CollectionReco
 CatalogChange postpone_rename(const Collection& collection, std::optional<ShardId> reverted_shard);
 
 // Requires the state RENAMING, and that the new name is free.
-CatalogChange finish_rename(const Catalog& catalog, const Collection& collection);
+CatalogChange finish_rename(const Catalog& catalog, const Collection& collection,
+                            ClusterVersion cluster_version);
 
 }  // namespace waybill::config

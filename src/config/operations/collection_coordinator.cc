@@ -237,7 +237,9 @@ Task<Status> CollectionCoordinator::rename_collection(const Step& step) {
   bool is_postponed = false;
   co_await finish_step(step, [&](const Collection& source) {
     is_postponed = source.record.rekeyed_metadata().key_version() != key_version;
-    return is_postponed ? CatalogChange() : finish_rename(context_.catalog, source);
+    return is_postponed ? CatalogChange()
+                        : finish_rename(context_.catalog, source,
+                                        context_.log.get_replica().get_cluster_version());
   });
   if (is_postponed) co_return make_error(ErrorCode::unavailable, "an owner has lost the rename");
   co_return Status();
