@@ -29,8 +29,9 @@ None of the rejected options was built; the reasons are arguments, not measureme
   the same disks return twice.
 - The check is in `check_request`, after every wait. At the request's arrival it would be too early: a follower could pass it, wait
   for a session's time, and then return a later write.
-- A password change leaves connections open, as in MongoDB. So a login at a router that reached nobody would have outlived the
-  change. Such a login is compared with the next list that the router loads.
+- A password change leaves connections open, as in MongoDB. So a login at a cut-off router would have outlived the
+  change. Such a login is compared with every list that the router loads, until the config service has confirmed it. At first a shard's
+  answer confirmed it too, and a tester (a model) kept a former password working through a removed shard that still ran.
 - No shard checks catalog commands or a stream's events. They need the config service anyway, so the router reads the users first.
 
 **Deleted:** the relay, the pause check of the user cache, and unverified lists. The config service still waits a second for further

@@ -56,10 +56,10 @@ Task<Status> run_sasl_start(Context& context) {
   bool is_confirmed = true;
   if (!user || user->version != 0) {
     // A known user can log in while neither the config service nor a shard answers.
-    const Status refreshed = co_await services.users.try_refresh();
+    const Result<bool> refreshed = co_await services.users.try_refresh();
     user = services.users.find_user(user_key);
     if (!user && !refreshed.ok()) co_return refreshed.error();
-    is_confirmed = refreshed.ok();
+    is_confirmed = refreshed.ok() && *refreshed;
   }
   const security::ScramCredential credential =
       user ? user->user.credential()
@@ -103,10 +103,8 @@ Task<Status> run_sasl_continue(Context& context) {
     co_return refuse_login(context, conversation->user_key, "the password was changed");
   }
   connection.login.unconfirmed.reset();
-  if (!conversation->is_confirmed) {
-    connection.login.unconfirmed = {std::move(conversation->salt),
-                                    context.services.users.get_load_count()};
-  }
+  if (!conversation->is_confirmed)
+    connection.login.unconfirmed = context.services.users.add_unconfirmed_login(conversation->user);
   connection.login.user = std::move(conversation->user);
   connection.user_name = std::move(conversation->user_key);
   connection.is_trusted = true;

@@ -22,10 +22,6 @@ Status check_privilege(const Context& context, security::Privilege privilege,
 void adopt_current_users(Context& context) {
   Login& login = context.connection.login;
   const UserCache& users = context.services.users;
-  if (login.unconfirmed && login.unconfirmed->load_count != users.get_load_count()) {
-    if (login.user->user.credential().salt() != login.unconfirmed->salt) login.user.reset();
-    login.unconfirmed.reset();
-  }
   const bool is_stored =
       context.services.options.root_user && login.user && login.user->version != 0;
   login.users_version = is_stored ? users.get_version() : 0;

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <memory>
-#include <optional>
 #include <string>
 
 #include "router/auth/user_cache.h"
@@ -17,29 +16,23 @@ struct Conversation {
   std::shared_ptr<const CachedUser> user;
   // Identifies the password that the exchange verifies.
   std::string salt;
-  // UserCache::try_refresh succeeded at its start.
+  // The config service listed the users at its start.
   bool is_confirmed = false;
   bool skips_empty_exchange = false;
   bool is_verified = false;
-};
-
-// A login with a cached password that may have been changed. The next load of the users ends it if
-// the user has another salt.
-struct UnconfirmedLogin {
-  std::string salt;
-  std::uint64_t load_count = 0;
 };
 
 // The authentication state of one connection.
 struct Login {
   // Returns null unless the connection is authenticated as a user that still exists.
   const security::User* get_user() const {
-    return user && !user->is_dropped ? &user->user : nullptr;
+    const bool is_revoked = unconfirmed && unconfirmed->is_revoked;
+    return user && !user->is_dropped && !is_revoked ? &user->user : nullptr;
   }
 
   std::shared_ptr<const CachedUser> user;
   std::unique_ptr<Conversation> conversation;
-  std::optional<UnconfirmedLogin> unconfirmed;
+  std::unique_ptr<UnconfirmedLogin> unconfirmed;
   // Of the running command: its RequestHeader.users_version, and whether confirm_authorization has
   // succeeded.
   std::uint64_t users_version = 0;

@@ -53,16 +53,27 @@ Task<Status> UserCache::refresh(MonotonicTime deadline) {
                        config_status_.ok() ? "it does not answer" : config_status_.error().message);
 }
 
-Task<Status> UserCache::try_refresh() {
+Task<Result<bool>> UserCache::try_refresh() {
   const MonotonicTime deadline =
       runtime_.get_deadline_after(is_config_unreachable_ ? outage_timeout : refresh_timeout);
   if (!is_config_unreachable_) {
     const Status status = co_await refresh(runtime_.get_deadline_after(shard_delay));
-    if (status.ok()) co_return status;
+    if (status.ok()) co_return true;
   }
   const bool has_copy = co_await load_from_shard(deadline);
-  if (has_copy) co_return {};
-  co_return co_await refresh(deadline);
+  if (has_copy) co_return false;
+  CO_RETURN_IF_ERROR(co_await refresh(deadline));
+  co_return true;
+}
+
+std::unique_ptr<UnconfirmedLogin> UserCache::add_unconfirmed_login(
+    std::shared_ptr<const CachedUser> user) {
+  auto login = std::make_unique<UnconfirmedLogin>();
+  login->salt = user->user.credential().salt();
+  login->user = std::move(user);
+  login->number = ++last_login_number_;
+  unconfirmed_logins_.push_back(*login);
+  return login;
 }
 
 Task<bool> UserCache::load_from_shard(MonotonicTime deadline, std::string name) {
@@ -87,6 +98,7 @@ Task<Status> UserCache::read_config_users() {
   messages::ListUsersRequest request;
   request.set_known_version(version_);
   request.set_is_linearizable(true);
+  const std::uint64_t last_login_number = last_login_number_;
   const Result<messages::UserList> list = co_await config_client_.call_primary_idempotent(
       messages::config_methods::list_users, request, runtime_.get_deadline_after(config_timeout));
   config_status_ = list.ok() ? Status() : Status(list.error());
@@ -94,6 +106,8 @@ Task<Status> UserCache::read_config_users() {
   is_config_unreachable_ = false;
   has_revocation_ = list->revocation_version() != 0;
   install_users(*list);
+  while (!unconfirmed_logins_.empty() && unconfirmed_logins_.front().number <= last_login_number)
+    unconfirmed_logins_.pop_front();
   co_return {};
 }
 
@@ -123,7 +137,6 @@ replication::ReplicaSetClient* UserCache::select_shard() {
 }
 
 void UserCache::install_users(const messages::UserList& list) {
-  ++load_count_;
   if (list.version() <= version_) return;
   version_ = list.version();
   for (auto& [key, cached] : users_) cached->is_dropped = cached->version != 0;
@@ -141,6 +154,8 @@ void UserCache::install_users(const messages::UserList& list) {
     *cached = {*std::move(user), record.version()};
   }
   std::erase_if(users_, [](const auto& entry) { return entry.second->is_dropped; });
+  for (UnconfirmedLogin& login : unconfirmed_logins_)
+    login.is_revoked |= login.user->user.credential().salt() != login.salt;
 }
 
 }  // namespace waybill::router::auth

@@ -22,6 +22,17 @@ struct CachedUser {
   bool is_dropped = false;
 };
 
+// A login that the config service has not confirmed. A shard's copy cannot, because the shard may
+// have been removed. So the password may have been changed before the login.
+struct UnconfirmedLogin : ListHook<> {
+  std::shared_ptr<const CachedUser> user;
+  // Identifies the password.
+  std::string salt;
+  std::uint64_t number = 0;
+  // The cache has found another password before the login was confirmed.
+  bool is_revoked = false;
+};
+
 // Returns "<database>.<name>", which is unambiguous because a database name has no dot.
 std::string make_user_key(std::string_view database, std::string_view name);
 
@@ -40,19 +51,19 @@ class UserCache {
 
   // The messages.UserList.version of the stored users.
   std::uint64_t get_version() const { return version_; }
-  // Rises with each answer of the config service or of a shard's copy.
-  std::uint64_t get_load_count() const { return load_count_; }
   // Whether the config service's last answer had a revocation that shards must log.
   bool has_revocation() const { return has_revocation_; }
 
   // Suspends until the cache holds every change completed before the call. Concurrent calls share
   // one request. Fails with timeout, or with the config service's refusal.
   Task<Status> refresh(MonotonicTime deadline);
-  // Succeeds once the cache holds every acknowledged revocation, for which a shard's copy suffices.
-  // It waits a second, or less in an outage.
-  Task<Status> try_refresh();
+  // The same, but settles for a shard's copy and then returns false. It waits a second, or less in
+  // an outage.
+  Task<Result<bool>> try_refresh();
   // Reads the copy of the shard `name`, or of the next shard in turn. Returns false if it got none.
   Task<bool> load_from_shard(MonotonicTime deadline, std::string name = {});
+  // For a login with the user's cached password. The cache maintains it until it is destroyed.
+  std::unique_ptr<UnconfirmedLogin> add_unconfirmed_login(std::shared_ptr<const CachedUser> user);
 
  private:
   Task<> poll_users();
@@ -66,7 +77,9 @@ class UserCache {
   ShardDirectory& shards_;
   Users users_;
   std::uint64_t version_ = 0;
-  std::uint64_t load_count_ = 0;
+  // By number.
+  IntrusiveList<UnconfirmedLogin> unconfirmed_logins_;
+  std::uint64_t last_login_number_ = 0;
   bool has_revocation_ = false;
   // The last poll failed, and the config service has not listed the users since.
   bool is_config_unreachable_ = false;

@@ -34,7 +34,7 @@ Status authorize_cursor(const Context& context, const CursorOrigin& origin) {
 // asks.
 Task<Status> authorize_events(Context& context) {
   if (context.connection.login.users_version != 0)
-    CO_RETURN_IF_ERROR(co_await context.services.users.try_refresh());
+    CO_RETURN_IF_ERROR(co_await context.services.users.refresh(context.get_deadline()));
   co_return auth::renew_authorization(context);
 }
 

@@ -189,6 +189,34 @@ TEST_F(RevocationScenario, LoginWithAFormerPasswordEndsAtTheFirstRefusal) {
   EXPECT_EQ(find_key(log_in("contractor", "replaced")), success);
 }
 
+TEST_F(RevocationScenario, OnlyTheConfigServiceConfirmsALogin) {
+  disconnect_router_from_config();
+  // As a removed shard would, shard2 keeps an older copy, and only it answers the router's loads.
+  MessageRule& updates =
+      intercept_requests(shard_methods::claim_shard.id, MessageAction::drop, "", "shard2");
+  const auto is_other_shard = [](const Message& message) {
+    return !message.destination.starts_with("shard2");
+  };
+  MessageRule& loads =
+      intercept_messages({.method_id = shard_methods::read_users.id, .predicate = is_other_shard},
+                         MessageAction::drop);
+  ASSERT_EQ(run_as_administrator("{'updateUser': 'contractor', 'pwd': 'replaced'}"),
+            exceeded_time_limit);
+  std::vector<UserConnection*> connections(6);
+  for (UserConnection*& connection : connections) connection = &log_in("contractor");
+  UserConnection& clerk = log_in("clerk");
+  world_.run_for(10s);
+  loads.release();
+  updates.release();
+  for (UserConnection* connection : connections) EXPECT_EQ(delete_key(*connection), unauthorized);
+
+  // A confirmed login outlasts a later change, also if its connection was idle in between.
+  fabric_.heal_all();
+  world_.run_for(20s);
+  ASSERT_EQ(run_as_administrator("{'updateUser': 'clerk', 'pwd': 'replaced'}"), success);
+  EXPECT_EQ(find_key(clerk), success);
+}
+
 TEST_F(RevocationScenario, DroppedUserChangesNoCatalog) {
   ASSERT_EQ(run_as_administrator(drop_contractor), success);
   EXPECT_EQ(run_as_user(*contractor_, "{'createUser': 'heir', 'pwd': 'secret', 'roles': ['root']}",
