@@ -94,5 +94,5 @@ The last row is the saturated router above; at that quota, cb28899's queue does 
 at a p99 of 44 and 10 ms, against 62% at 1.7 and 2.3 s. Two of three runs of the first row ended early, because the next load started while the shard was still shedding.
 
 Still missed, on the busy host: with a timeout of 250 ms and back-off, a shard's goodput at 150% was 67%, probably because the last retry is admitted just before its client gives up, and a
-router's was 63% to 75%. A closed loop of 6,000 connections on 15 shards and 50 routers that shared three CPUs served 19,400 requests a second with 117,000 retries, against 26,700 on cb28899, in one run
-during which the host's load rose. Where nodes share CPUs, refusals take the time of answers.
+router's was 63% to 75%. A closed loop of 6,000 connections on 15 shards and 50 routers that shared three CPUs served 19,400 and 22,100 requests a second, with over 100,000 refusals, against 26,700 and
+31,600 on cb28899. With 500 connections and no refusal it was 11% slower in both runs; the checks at 50 ms are the first suspect. Where nodes share CPUs, refusals take the time of answers.
