@@ -46,7 +46,11 @@ class EmphasizedBehavior : public testing::TestWithParam<const char*> {};
 // The fixed seeds rarely draw these.
 TEST_P(EmphasizedBehavior, KeepsEveryPromise) {
   for (std::uint64_t seed = 1; seed <= 5; ++seed) {
-    const SimulationOptions options = {.behaviors = {.emphasized_names = {GetParam()}}};
+    SimulationOptions options = {.behaviors = {.emphasized_names = {GetParam()}}};
+    // These kinds of seed inject none of the other behaviors.
+    for (const std::string kind : {"load", "lost_ranges"}) {
+      if (kind != GetParam()) options.behaviors.disabled_names.insert(kind);
+    }
     for (const checker::Violation& violation : run_simulation(seed, options).violations) {
       ADD_FAILURE() << "seed " << seed << ": " << violation.checker << ": "
                     << violation.description;
@@ -57,7 +61,7 @@ TEST_P(EmphasizedBehavior, KeepsEveryPromise) {
 INSTANTIATE_TEST_SUITE_P(Rare, EmphasizedBehavior,
                          testing::Values("load", "host_move", "freeze", "emptied_set",
                                          "corrupted_set", "serial_writes", "catalog_commands",
-                                         "revocations", "lost_ranges"),
+                                         "revocations", "lost_ranges", "emptied_majority"),
                          [](const auto& test) { return std::string(test.param); });
 
 // Every seed that has failed on some commit. A change to the code changes what a seed does, so a
