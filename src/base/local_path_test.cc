@@ -7,7 +7,7 @@ namespace {
 
 TEST(LocalPathTest, RefusesRemoteLocationsAndStandardStreams) {
   for (const char* path : {"s3://bucket/monday", "s3:/bucket", "file:///backups", "https://host",
-                           "operator@host:/backups", "-"}) {
+                           "operator@host:/backups", "operator@host:backups", "-"}) {
     EXPECT_FALSE(validate_local_path(path).ok()) << path;
   }
 }

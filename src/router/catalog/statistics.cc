@@ -139,6 +139,8 @@ std::int64_t DataSize::sum_index_bytes() const {
 
 Task<Result<ShardSizes>> measure_collection(Context& context, std::string_view name,
                                             bool includes_indexes) {
+  // Like a scan without a filter, which it usually precedes, this waits and is not refused.
+  context.admission.is_bulk = true;
   Dispatcher dispatcher(context, name);
   while (true) {
     CO_ASSIGN_OR_RETURN(const CollectionView view, co_await dispatcher.begin_attempt());

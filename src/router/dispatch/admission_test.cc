@@ -91,6 +91,18 @@ TEST_F(RouterAdmissionTest, BulkWorkAndOtherShardsAreNotShed) {
   }
 }
 
+TEST_F(RouterAdmissionTest, LastDocumentOfAnUnorderedLoadIsNotShed) {
+  overload_first_shard();
+  const char* command =
+      "{'insert': 'parcels', 'documents': [{'_id': 1}], 'ordered': false, '$db': 'test'}";
+  EXPECT_EQ(run_commands(command, 30)[success_code], 30);
+}
+
+TEST_F(RouterAdmissionTest, CountWithoutAFilterIsNotShed) {
+  overload_first_shard();
+  EXPECT_EQ(run_commands("{'count': 'parcels', '$db': 'test'}", 30)[success_code], 30);
+}
+
 TEST_F(RouterAdmissionTest, ReadOfSeveralShardsIsShedByTheLeastShare) {
   overload_first_shard();
   const char* command = "{'find': 'parcels', 'filter': {'hub': 1}, '$db': 'test'}";

@@ -41,6 +41,7 @@ class ScriptedCluster {
       register_script(shard, messages::shard_methods::scan_documents, scan_documents);
       register_script(shard, messages::shard_methods::write_documents, write_documents);
       register_script(shard, messages::shard_methods::locate_document, locate_document);
+      register_script(shard, messages::shard_methods::get_collection_size, get_collection_size);
       register_script(shard, replication::get_status_method, get_status);
     }
     CHECK(router.start(router_address).ok());
@@ -76,6 +77,8 @@ class ScriptedCluster {
   Script<messages::LocateRequest, messages::LocateReply> locate_document = [](const auto&) {
     return messages::LocateReply();
   };
+  Script<messages::CollectionSizeRequest, messages::CollectionSizeReply> get_collection_size =
+      [](const auto&) { return messages::CollectionSizeReply(); };
 
   Script<replication::Empty, replication::MemberStatus> get_status = [](const auto&) {
     return replication::MemberStatus();

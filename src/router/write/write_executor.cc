@@ -587,7 +587,9 @@ Task<Status> execute_write(Context& context, WriteCommand& command,
   command.identity =
       uses_pool ? context.services.sessions.acquire_identity() : make_driver_identity(context);
   command.generated_values.emplace(context.services, command.statements.size());
-  context.admission.is_bulk = command.statements.size() > 1 || command.statements.front().is_multi;
+  // Only a driver's batch interface sends an unordered write, also for a load's last document.
+  context.admission.is_bulk =
+      command.statements.size() > 1 || command.statements.front().is_multi || !command.is_ordered;
   WriteExecutor executor(context, command);
   Status status = co_await executor.run_rounds();
   if (!uses_pool && !status.ok() && status.error().code == ErrorCode::query_plan_killed) {
