@@ -1,7 +1,7 @@
 """An upgraded cluster's settings get another cluster's cluster_uuid line before finalize-upgrade.
 
-Expected: the nodes or finalize-upgrade refuse the setting, or the cluster adopts it. No member exits
-because of the command. The control has no such line.
+Expected: the nodes or finalize-upgrade refuse the setting, or the cluster adopts it. No member
+exits because of the command. The control has no such line.
 """
 
 import os
