@@ -96,3 +96,18 @@ at a p99 of 44 and 10 ms, against 62% at 1.7 and 2.3 s. Two of three runs of the
 Still missed, on the busy host: with a timeout of 250 ms and back-off, a shard's goodput at 150% was 67%, probably because the last retry is admitted just before its client gives up, and a
 router's was 63% to 75%. A closed loop of 6,000 connections on 15 shards and 50 routers that shared three CPUs served 19,400 and 22,100 requests a second, with over 100,000 refusals, against 26,700 and
 31,600 on cb28899. With 500 connections and no refusal it was 11% slower in both runs; the checks at 50 ms are the first suspect. Where nodes share CPUs, refusals take the time of answers.
+
+## On an idle 32-core guest
+
+Commit 4b98cdf, `benchmarks/overload.js --quota 0.3 --duration 4`, three runs. The capacity was this commit's own closed loop, which varied from 18,800 to 26,600 operations/s
+between runs, so the shares are uncertain. The target of 90% is missed.
+
+| Load, client timeout | Goodput with back-off, % | Without, % | Admitted p99, ms |
+|---|---|---|---|
+| 150%, 250 ms | 59, 94, 69 | 103, 101, 72 | 80, 80, 77 |
+| 150%, 10 s | 88, 102, 72 | 86, 96, 70 | 80, 76, 78 |
+| 300%, 250 ms | 62, 81, 54 | 55, 67, 50 | 426, 84, 98 |
+| 300%, 10 s | 64, 70, 57 | 64, 108, 58 | 78, 79, 332 |
+
+Beside an overloaded shard, the other shards' p99 was 65, 37 and 48 ms through Node's pool and 26, 143 and 56 ms through PyMongo's, from a baseline of 5 to 7.
+Release 0.2.0 had 29 to 50 and 22 to 36 ms, so this case has gained nothing yet.

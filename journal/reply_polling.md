@@ -45,6 +45,10 @@ That is 1.36 times less, for 0.8 ms of a read's median. I had expected 18 µs at
 the routers' 21 µs may be due to the new probes and the removed stall detector. The whole cluster of 12 shards missed the read target in two of three runs with either binary; the
 cause is not known.
 
+**A second comparison gained less.** Commit 4b98cdf, on another guest from which up to one core was withheld, took 54.4, 58.2 and 55.0 µs in routers against
+65.9, 67.3 and 66.5, and 47.6, 47.0 and 45.8 in members against 58.4, 57.5 and 60.0: 102 against 125, or 1.22 times less. I have not separated the guest from the commits in between, of which
+d110030 changes the router's point path. Compare 02ef731 with 4b98cdf on one guest before any further work.
+
 The primaries' gain is partly one of loopback. Over a real network the receiver's interrupt handler does the waking, so there the routers' machines would gain it instead.
 
 [An earlier trial](pacing.md#further-steps-that-gained-too-little) rejected this for a gain of 3% at 3 shards, where a tick's replies come in three batches anyway.
@@ -58,5 +62,5 @@ The primaries' gain is partly one of loopback. Over a real network the receiver'
 
 ## What stands in the way now
 
-The floor for this topology is 52 µs, so 88 is 1.7 times the limit. A primary's profile is flat: no function of its own has more than 2.2%. About half of its
+The floor for this topology is 52 µs, so 88 to 102 is 1.7 to 2 times the limit. A primary's profile is flat: no function of its own has more than 2.2%. About half of its
 time is cold user code, spread over coroutine frames, protobuf messages and allocations. Removing those is the remaining 25 to 30 µs.

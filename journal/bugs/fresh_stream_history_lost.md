@@ -14,3 +14,11 @@ A stream without a start position chooses a new one, until the command's deadlin
 ## Test
 
 `tests/regressions/known/fresh_stream_fails_with_history_lost.py` fails on commit 69cc460 and passes with the fix.
+
+## A second window
+
+The case failed once more, much later. The command's first batch made a further fetch after the loop that chooses the start, and the log could be trimmed between
+the two. A stream without a start position now fetches nothing more in that command.
+
+The case rarely hits that window. With `--no-pause`, `LOG_WINDOW=16MiB` and a router that is paused for 0.5 s of every 0.6, it failed in 5 of 10 runs before the change
+and in none of 10 after it.

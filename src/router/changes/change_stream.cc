@@ -64,6 +64,8 @@ class ChangeStream final : public DocumentSource {
         if (runtime.get_monotonic_time() > await_deadline) co_return Status();
         continue;
       }
+      // Only `open` can choose another start, so a later fetch must not fail the same command.
+      if (!options_.start && context.request.name != "getMore") co_return Status();
       if (may_subscribe && !uses_feed_ && !merger_.is_behind()) join_feed(context.services);
       if (uses_feed_ && !subscription_->is_valid())
         CO_RETURN_IF_ERROR(co_await leave_feed(context));
