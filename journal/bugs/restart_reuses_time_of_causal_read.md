@@ -15,6 +15,6 @@ confirmation, and continues from it if the marker validates its disk. Commit 69c
 
 **Cost.** One write to tmpfs per member whenever its clock passes the bound, which is about once a second. Not benchmarked.
 
-**What remains.** A reboot loses the marker. The wall clock has then passed the read's time, unless cluster time leads it by more than the reboot takes.
+**What remained.** A reboot loses the marker. A read now logs its time, or [stores it in the vote files](full_disk_reuses_time_of_causal_read.md).
 
 **Tests.** `src/replication/closed_time_test.cc`; `tests/regressions/streams/restart_reuses_time_of_causal_read.py`, which shows the bug only in some runs.

@@ -4,6 +4,7 @@
 
 #include "replication/control/leadership_transfer.h"
 #include "replication/control/membership_change.h"
+#include "replication/control/time_reservation.h"
 #include "replication/methods.h"
 #include "replication/snapshot_handlers.h"
 
@@ -137,6 +138,13 @@ Task<Result<VoteReply>> serve_vote(LocalMember& member, const VoteRequest& reque
   co_return co_await member.get_consensus().handle_vote_request(request);
 }
 
+Task<Result<Empty>> serve_time_reservation(LocalMember& member, const ReserveTimeRequest& request) {
+  CO_RETURN_IF_ERROR(check_started(member));
+  CO_RETURN_IF_ERROR(co_await member.get_consensus().store_reserved_time(
+      Term{request.term()}, HybridTime{request.time()}));
+  co_return Empty();
+}
+
 Task<Result<FollowerReport>> serve_heartbeat(LocalMember& member, const Heartbeat& heartbeat) {
   if (!member.get_context().is_started) {
     member.get_repair().observe_primary({heartbeat.primary_name(), heartbeat.primary_address()});
@@ -232,6 +240,7 @@ void register_handlers(rpc::Server& server, Replica& replica, LocalMember& membe
   register_snapshot_handlers(server, member);
   bind_handler(server, pull_method, member, serve_pull);
   bind_handler(server, vote_method, member, serve_vote);
+  bind_handler(server, reserve_time_method, member, serve_time_reservation);
   bind_handler(server, heartbeat_method, member, serve_heartbeat);
   bind_handler(server, take_over_method, member, serve_take_over);
   bind_handler(server, report_method, member.get_consensus(), serve_report);

@@ -25,6 +25,7 @@ Leadership::Leadership(MemberContext& context, Consensus& consensus, LogSet& log
   CHECK(consensus.is_primary() && !logs.is_staging(), "term={} is_staging={}", term_,
         logs.is_staging());
   context.runtime.get_hybrid_clock().observe_time(get_reservation_end(log_->get_last_position()));
+  consensus.observe_reserved_time();
   tasks_.spawn(group_commit_.run_loop());
   tasks_.spawn(confirmer_.run_loop());
   tasks_.spawn(append_idle_entries());
@@ -185,11 +186,13 @@ Task<Status> Leadership::confirm_leadership(MonotonicTime deadline, bool is_urge
 
 Task<Result<LogIndex>> Leadership::commit_through_time(HybridTime time, MonotonicTime deadline) {
   if (!is_serving()) co_return make_inactive_error();
-  // Without an entry, the confirmation carries the time to a quorum, as for a read on the primary.
   context_.runtime.get_hybrid_clock().observe_time(time);
   if (log_->get_last_position().time < time && !space_admission_.is_exhausted()) {
     WAYBILL_PROBE(context_.runtime, "idle_log_advanced");
     append_entry(EntryKind::no_op, {}, false);
+  } else if (get_reservation_end(log_->get_last_position()) < time) {
+    CO_RETURN_IF_ERROR(co_await time_reservation_.reserve_time(time, deadline));
+    if (!is_serving()) co_return make_inactive_error();
   }
   if (context_.applied_position.time < time) {
     CO_RETURN_IF_ERROR(co_await wait_for_commit(get_last_index(), deadline));
@@ -227,11 +230,11 @@ Task<Status> Leadership::close_time(HybridTime time, MonotonicTime deadline) {
 Task<Status> Leadership::reserve_time(HybridTime time, MonotonicTime deadline) {
   if (time <= get_reservation_end(context_.applied_position)) co_return Status();
   if (!is_serving()) co_return make_inactive_error();
-  // Reads must outlast the disk space. The restart markers of a quorum then hold the time.
-  if (!can_append_no_op()) co_return Status();
+  context_.runtime.get_hybrid_clock().observe_time(time);
+  // Reads must go on without disk space.
+  if (!can_append_no_op()) co_return co_await time_reservation_.reserve_time(time, deadline);
   if (time > get_reservation_end(log_->get_last_position())) {
     WAYBILL_PROBE(context_.runtime, "read_time_logged");
-    context_.runtime.get_hybrid_clock().observe_time(time);
     append_entry(EntryKind::no_op, {}, false);
   }
   Status committed = co_await wait_for_commit(get_last_index(), deadline);

@@ -6,6 +6,7 @@
 
 #include "replication/applier.h"
 #include "replication/control/read_confirmer.h"
+#include "replication/control/time_reservation.h"
 #include "replication/shipping/entry_sender.h"
 #include "replication/shipping/maintenance_pacer.h"
 #include "replication/shipping/space_admission.h"
@@ -95,6 +96,7 @@ class Leadership {
   ReadConfirmer confirmer_;
   MaintenancePacer maintenance_pacer_;
   SpaceAdmission space_admission_;
+  TimeReservation time_reservation_{context_, consensus_, term_};
   std::map<std::string, std::shared_ptr<EntrySender>> senders_;
   TaskGroup tasks_;
 };

@@ -228,7 +228,15 @@ Status Consensus::handle_report(const FollowerReport& report) {
 Task<Result<VoteReply>> Consensus::handle_vote_request(const VoteRequest& request) {
   VoteReply reply = run_step([&](Core& core) { return core.handle_vote_request(request); });
   if (reply.is_granted() && !request.is_pre_vote()) co_await wait_for_hard_state_sync();
+  // The reply's frame carries the hybrid time to the candidate.
+  if (reply.is_granted()) observe_reserved_time();
   co_return reply;
+}
+
+Task<Status> Consensus::store_reserved_time(Term term, HybridTime time) {
+  CO_RETURN_IF_ERROR(co_await hard_state_file_.raise_reserved_time(time));
+  if (core_.get_term() == term && !core_.is_recovering()) co_return Status();
+  co_return make_refusal(ErrorCode::not_primary, fmt::format("is no voter of term {}", term));
 }
 
 Task<Status> Consensus::retire(std::uint64_t set_id) {

@@ -69,6 +69,12 @@ class Consensus {
   Task<Result<VoteReply>> handle_vote_request(const VoteRequest& request);
   // Durably ends this disk's part in the set `set_id`. Refused while the member knows a primary.
   Task<Status> retire(std::uint64_t set_id);
+  // Succeeds if `time` is durable here before this member has voted in a term after `term`.
+  Task<Status> store_reserved_time(Term term, HybridTime time);
+  // Advances the hybrid clock to the stored time. Call it before a vote or a term's first entry.
+  void observe_reserved_time() {
+    context_.runtime.get_hybrid_clock().observe_time(hard_state_file_.get_reserved_time());
+  }
   // Reports a failed call to the primary of `term`.
   void handle_primary_error(Term term, const Error& error);
 

@@ -6,7 +6,7 @@
 #include "replication/core/types.h"
 #include "replication/log/segment.h"
 #include "replication/options.h"
-#include "runtime/runtime.h"
+#include "runtime/condition.h"
 #include "storage/disk/ballast.h"
 
 namespace waybill::replication {
@@ -16,28 +16,35 @@ namespace waybill::replication {
 class HardStateFile {
  public:
   HardStateFile(Runtime& runtime, const Options& options, std::shared_ptr<storage::Ballast> ballast)
-      : runtime_(runtime), options_(options), ballast_(std::move(ballast)) {}
+      : runtime_(runtime), options_(options), ballast_(std::move(ballast)), mutex_(runtime) {}
 
   // Creates the file if it is missing.
   Task<Status> open();
   const HardState& get_durable_state() const { return contents_.state; }
-  // Waits while the disk is full. Calls must not overlap.
+  // Waits while the disk is full.
   Task<Status> write_state(HardState state);
+  // See TimeReservation.
+  HybridTime get_reserved_time() const { return contents_.reserved_time; }
+  Task<Status> raise_reserved_time(HybridTime time);
 
  private:
   struct Contents {
     std::shared_ptr<SynchronousFile> file;
     HardState state;
+    HybridTime reserved_time{};
     std::size_t next_slot = 0;
   };
 
   static Result<Contents> read_contents(FileSystem& file_system, const std::string& directory,
                                         bool use_direct_io);
+  // Requires mutex_.
+  Task<Status> write_slot(HardState state, HybridTime reserved_time);
 
   Runtime& runtime_;
   const Options& options_;
   std::shared_ptr<storage::Ballast> ballast_;
   Contents contents_;
+  Mutex mutex_;
 };
 
 }  // namespace waybill::replication
