@@ -5,7 +5,7 @@
 // cache included. Data goes to $TMPDIR, which must be on a disk.
 // Usage: benchmarks/steady_state.js [--binaries NEW,OLD] [--rounds 3] [--documents 1000000]
 //          [--data-per-memory 4] [--scans 20] [--read-rate 10000] [--write-rate 2500]
-//          [--warmup 300] [--duration 300] [--set NAME=VALUE]...
+//          [--routers 1] [--warmup 300] [--duration 300] [--set NAME=VALUE]...
 import { mkdtemp, rm } from 'node:fs/promises';
 import os from 'node:os';
 import path from 'node:path';
@@ -26,6 +26,7 @@ const options = parseArgs({
     scans: { type: 'string', default: '20' },
     'read-rate': { type: 'string', default: '10000' },
     'write-rate': { type: 'string', default: '2500' },
+    routers: { type: 'string', default: '1' },
     warmup: { type: 'string', default: '300' },
     duration: { type: 'string', default: '300' },
     'base-port': { type: 'string', default: '9000' },
@@ -37,7 +38,7 @@ const documentCount = Number(options.documents);
 const [readRate, writeRate] = [Number(options['read-rate']), Number(options['write-rate'])];
 const insertRate = writeRate / (1 + Number(options.scans));
 // The first shipment expires this long after the load has begun, when the run should be starting.
-const loadMs = 10_000 + documentCount / 10;
+const loadMs = 10_000 + documentCount / 20;
 
 /**
  * Returns the sums of the members' counters.
@@ -125,7 +126,10 @@ async function measureShard(shard, seed) {
     'Write p99 ms': report.latencies.all_writes.p99_us / 1000,
     Errors: report.totals.errors,
     "Members' CPU µs/operation": (1000 * getChange('cpuMs')) / operationCount,
-    'Of that, compactions': (1000 * getChange('compactionCpuMs')) / operationCount,
+    'Of that, loops': (1000 * getChange('loopCpuMs')) / operationCount,
+    reads: (1000 * getChange('readCpuMs')) / operationCount,
+    compactions: (1000 * getChange('compactionCpuMs')) / operationCount,
+    'Misses/operation': getChange('threadReadCount') / operationCount,
     'Disk bytes/write and member': getChange('writtenBytes') / writeCount / memberCount,
     ...space,
     'Stolen cores': getChange('stolenCpuMs') / memberCount / seconds / 1000,
@@ -138,11 +142,12 @@ for (let round = 0; round < Number(options.rounds); round++) {
     const directory = await mkdtemp(path.join(os.tmpdir(), 'waybill-'));
     const shard = new LargeShard({
       ...{ binary, directory, basePort: Number(options['base-port']) },
-      ...{ memberCount: 3, memberDirectories: [] },
+      ...{ memberCount: 3, memberDirectories: [], routerCount: Number(options.routers) },
       memoryBytes: Math.round((documentCount * documentBytes) / Number(options['data-per-memory'])),
       settings: {
         balancer_primary_interval_ms: 0,
         log_window_bytes: '256MiB',
+        ttl_interval_ms: 1000,
         ...parseSettings(options.set),
       },
     });

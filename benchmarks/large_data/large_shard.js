@@ -1,4 +1,4 @@
-// One shard and one router on a directory that outlives the benchmark, with limited members.
+// One shard and its routers on a directory that outlives the benchmark, with limited members.
 import { spawn } from 'node:child_process';
 import { existsSync } from 'node:fs';
 import {
@@ -35,6 +35,7 @@ export const longTimeoutMs = 3_600_000;
  * @property {number} memoryBytes The limit of each member whose files are not on tmpfs.
  * @property {string[]} memberDirectories Replace the data directories of the first members.
  * @property {number} memberCount With 2, the third member stays stopped.
+ * @property {number} [routerCount] 1 by default.
  * @property {Record<string, string | number>} settings
  * @property {NodeJS.ProcessEnv} [memberEnvironment]
  */
@@ -45,7 +46,8 @@ export class LargeShard extends Cluster {
 
   /** @param {LargeShardOptions} shardOptions */
   constructor(shardOptions) {
-    super({ shards: 1, routers: 1, settings: shardOptions.settings, binary: shardOptions.binary });
+    const { routerCount = 1, settings, binary } = shardOptions;
+    super({ shards: 1, routers: routerCount, settings, binary });
     this.shardOptions = shardOptions;
     this.directory = shardOptions.directory;
     this.basePort = shardOptions.basePort;
