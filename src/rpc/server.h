@@ -20,6 +20,8 @@
 
 namespace waybill::rpc {
 
+struct ConnectionGroup;
+
 // Dispatches each request at most once. A request starts as soon as it is read, unless the
 // scheduler has a backlog: then it waits in its connection's queue for its class, and is dropped if
 // it expires or its caller gives up meanwhile. A handler runs concurrently with others, in a
@@ -34,8 +36,6 @@ namespace waybill::rpc {
 // Running handlers refer to their owners, so call stop() before destroying those.
 class Server {
  public:
-  static constexpr std::size_t max_large_request_bytes = 128 * mebibyte;
-
   Server(Runtime& runtime, Identity identity);
   ~Server();
 
@@ -70,7 +70,7 @@ class Server {
   // Closes the unused connection of offer_reverse_stream, if any.
   void withdraw_reverse_stream(const Peer& caller);
   // The streams that other servers have offered to this node. See Client::bind_reverse_streams.
-  ReverseStreams& get_reverse_streams() { return reverse_streams_; }
+  ReverseStreams& get_reverse_streams();
 
   // For a running handler of a method with Cancellation::at_any_time: moves the request's deadline
   // to `timeout` from now, here and in the caller. The request must say that its caller allows
@@ -89,7 +89,7 @@ class Server {
   std::size_t count_callers(MonotonicTime since) const;
 
   // When a fragment of a large request last arrived on any connection.
-  MonotonicTime get_fragment_time() const { return fragment_time_; }
+  MonotonicTime get_fragment_time() const;
 
   // The connected callers of an earlier release that have sent data after `since`.
   std::set<std::string> list_outdated_callers(MonotonicTime since) const;
@@ -97,6 +97,7 @@ class Server {
   // Of the queue of point requests.
   const AdmissionController& get_admission() const { return admission_; }
 
+  ConnectionGroup& get_connection_group() { return *connection_group_; }
   const Identity& get_identity() const { return identity_; }
   // Makes the server refuse, with wrong_peer, callers whose Peer::set_id names another set.
   void bind_set_id(SetIdSource source) { get_set_id_ = std::move(source); }
@@ -134,7 +135,6 @@ class Server {
   std::uint64_t add_connection(std::unique_ptr<Stream> stream);
   bool has_unused_offer(const Peer& caller) const;
   void add_registration(Registration registration);
-  bool has_large_request_capacity() const;
   Error shed_request();
   void send_reply(Caller caller, const google::protobuf::MessageLite& reply,
                   std::span<const SharedField> shared_fields);
@@ -142,20 +142,17 @@ class Server {
 
   Runtime& runtime_;
   Identity identity_;
+  std::unique_ptr<ConnectionGroup> connection_group_;
   SetIdSource get_set_id_ = [] { return 0; };
   std::map<std::uint16_t, Registration> registrations_;
-  // Of the large requests that are queued or running.
-  std::size_t large_request_bytes_ = 0;
   // Of all connections.
   PerWorkClass<std::size_t> queued_counts_{};
   AdmissionController admission_;
   Counter& shed_count_;
-  MonotonicTime fragment_time_ = MonotonicTime::min();
   std::map<std::uint64_t, std::unique_ptr<Connection>> connections_;
   std::uint64_t last_connection_id_ = 0;
   // The last connection of offer_reverse_stream, by caller.
   std::map<Peer, std::uint64_t> offered_connection_ids_;
-  ReverseStreams reverse_streams_;
   std::uint32_t last_request_id_ = 0;
   std::unique_ptr<Listener> listener_;
   // The running requests that outlive their connections.
