@@ -25,8 +25,8 @@ bool requires_admission(std::uint16_t channel) {
 bool FrameWriter::write_frame(const OutgoingFrame& frame, WorkClass work_class, bool may_borrow) {
   const bool is_small = frame.get_body_bytes() <= fragment_bytes;
   if (is_urgent(frame, work_class) || (frame.get_body_bytes() < Stream::min_shared_output_bytes &&
-                                       stream_.get_unsent_bytes() < fragment_bytes)) {
-    frame.write_to(stream_);
+                                       stream_->get_unsent_bytes() < fragment_bytes)) {
+    frame.write_to(*stream_);
     if (queued_bytes_ == 0) return false;
     overtaking_bytes_ += frame_header_bytes + frame.get_body_bytes();
     if (overtaking_bytes_ >= min_window_bytes) write_next_fragments();
@@ -71,7 +71,7 @@ void FrameWriter::reopen_window() {
 }
 
 void FrameWriter::write_fragments() {
-  while (queued_bytes_ > 0 && stream_.get_unsent_bytes() < fragment_bytes) {
+  while (queued_bytes_ > 0 && stream_->get_unsent_bytes() < fragment_bytes) {
     if (!write_next_fragments()) return;
   }
 }
@@ -96,7 +96,7 @@ bool FrameWriter::write_next_fragments() {
 
 void FrameWriter::write_fragment_header(std::uint16_t channel, std::uint64_t call_id,
                                         std::size_t byte_count) {
-  append_frame_header(stream_.get_output_buffer(),
+  append_frame_header(stream_->get_output_buffer(),
                       {FrameKind::fragment, channel, call_id, HybridTime{fragment_count_++}},
                       byte_count);
 }
@@ -115,9 +115,9 @@ void FrameWriter::write_fragment(std::deque<QueuedFrame>& queue, std::uint16_t c
     FramePart& part = frame.parts[frame.part_index];
     const std::string_view bytes = part.bytes.substr(0, byte_count);
     if (part.owner) {
-      stream_.write_shared(part.owner, bytes);
+      stream_->write_shared(part.owner, bytes);
     } else {
-      stream_.write(bytes);
+      stream_->write(bytes);
       borrowed_bytes_ -= bytes.size();
     }
     byte_count -= bytes.size();

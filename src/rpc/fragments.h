@@ -29,7 +29,9 @@ inline constexpr std::size_t min_window_bytes = 4 * fragment_bytes;
 // client requests.
 class FrameWriter {
  public:
-  explicit FrameWriter(Stream& stream) : stream_(stream) {}
+  explicit FrameWriter(Stream& stream) : stream_(&stream) {}
+  // For a stream that continues the previous one.
+  void set_stream(Stream& stream) { stream_ = &stream; }
 
   static bool is_urgent(const OutgoingFrame& frame, WorkClass work_class) {
     return work_class <= WorkClass::point && frame.get_body_bytes() <= fragment_bytes;
@@ -74,7 +76,7 @@ class FrameWriter {
   bool write_next_fragments();
   void write_fragment(std::deque<QueuedFrame>& queue, std::uint16_t channel);
 
-  Stream& stream_;
+  Stream* stream_;
   // Null until a frame is queued.
   std::unique_ptr<PerWorkClass<ClassQueues>> queues_;
   FairShares shares_;

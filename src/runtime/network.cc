@@ -20,12 +20,34 @@ void Stream::resume_reading() {
 }
 
 void Stream::write_shared(const SharedBytes& owner, std::string_view part) {
-  if (part.size() < min_shared_output_bytes || shared_output_.size() == max_shared_output_count) {
+  if (part.size() < min_shared_bytes_ || shared_output_.size() == max_shared_output_count) {
     return write(part);
   }
   request_flush();
   shared_output_.push_back({output_.size(), part, owner});
   shared_output_bytes_ += part.size();
+}
+
+void Stream::take_buffers(Stream& other) {
+  input_ = std::move(other.input_);
+  reserved_input_bytes_ = other.reserved_input_bytes_;
+  is_paused_ = other.is_paused_;
+  shared_output_bytes_ = other.shared_output_bytes_;
+  other.take_output(output_, shared_output_);
+  request_flush();
+  // `other` may have been about to pass its input again.
+  if (!input_.empty()) request_delivery();
+}
+
+void Stream::take_output(std::string& copied, std::vector<SharedOutput>& shared) {
+  for (SharedOutput& each : shared_output_) {
+    each.offset += copied.size();
+    shared.push_back(std::move(each));
+  }
+  copied.append(output_);
+  output_.clear();
+  shared_output_.clear();
+  shared_output_bytes_ = 0;
 }
 
 std::vector<std::string_view> Stream::list_pending_output(std::size_t sent_bytes) const {

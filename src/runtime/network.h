@@ -16,6 +16,18 @@ namespace waybill {
 
 using SharedBytes = std::shared_ptr<const std::string>;
 
+class Network;
+class Stream;
+
+// A connection between two event loops of one process. Any thread may own it. Destruction closes
+// the connection.
+class DetachedStream {
+ public:
+  virtual ~DetachedStream() = default;
+  // Call it once, on the thread of the loop that `network` belongs to.
+  virtual std::unique_ptr<Stream> attach_to(Network& network) = 0;
+};
+
 // Callbacks of a Stream. They run on the loop thread, never inside a call to the Stream, and each
 // may destroy the Stream.
 class StreamHandler {
@@ -41,6 +53,13 @@ class Stream {
  public:
   // A copy of fewer bytes costs less than a separate piece of output.
   static constexpr std::size_t min_shared_output_bytes = 8192;
+
+  // Output that belongs before the byte at `offset` of a buffer of copied output.
+  struct SharedOutput {
+    std::size_t offset;
+    std::string_view bytes;
+    SharedBytes owner;
+  };
 
   Stream() = default;
   Stream(const Stream&) = delete;
@@ -80,6 +99,15 @@ class Stream {
   // to another node.
   virtual void set_bulk(bool /*is_bulk*/) {}
 
+  // Takes an established connection to another node out of its loop. Returns null, with no effect,
+  // if it has failed or has unsent output. Afterwards the stream may only be passed to take_buffers
+  // and destroyed. Neither function may be called within a callback of the streams.
+  virtual std::unique_ptr<DetachedStream> detach() { return nullptr; }
+  // Makes this new stream continue `other`: takes its unconsumed input, its pause, and its output,
+  // none of which may have been sent.
+  void take_buffers(Stream& other);
+  bool has_unconsumed_input() const { return !input_.empty(); }
+
   virtual std::size_t get_unsent_bytes() const = 0;
   // "host:port"
   virtual const std::string& get_peer_address() const = 0;
@@ -90,6 +118,9 @@ class Stream {
   virtual bool is_handshaking() const { return false; }
 
  protected:
+  // write_shared copies fewer than `min_shared_bytes`.
+  explicit Stream(std::size_t min_shared_bytes) : min_shared_bytes_(min_shared_bytes) {}
+
   // Must arrange for the output buffer to be sent at the end of the turn.
   virtual void request_flush() = 0;
   // Must arrange for a later deliver_data({}), and for reading to continue.
@@ -123,16 +154,11 @@ class Stream {
   // Removes the output up to the end of the last shared string within its first `sent_bytes`, and
   // returns the number of bytes removed.
   std::size_t discard_shared_output(std::size_t sent_bytes);
+  // Moves all pending output to the ends of `copied` and `shared`.
+  void take_output(std::string& copied, std::vector<SharedOutput>& shared);
   bool is_paused() const { return is_paused_; }
 
  private:
-  // Output that belongs before the byte at `offset` of output_.
-  struct SharedOutput {
-    std::size_t offset;
-    std::string_view bytes;
-    SharedBytes owner;
-  };
-
   void copy_shared_output();
 
   StreamHandler* handler_ = nullptr;
@@ -141,6 +167,7 @@ class Stream {
   std::string output_;
   std::vector<SharedOutput> shared_output_;
   std::size_t shared_output_bytes_ = 0;
+  std::size_t min_shared_bytes_ = min_shared_output_bytes;
   bool is_paused_ = false;
   bool* is_destroyed_ = nullptr;
 };

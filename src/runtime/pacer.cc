@@ -29,6 +29,12 @@ constexpr int ticks_per_commit = 4;
 
 }  // namespace
 
+void Pacer::set_fixed_period(Duration period) {
+  has_fixed_period_ = true;
+  max_period_ = period_ = period;
+  is_paced_ = period > Duration();
+}
+
 void Pacer::record_client_request(ClientHistory& history, MonotonicTime now) {
   has_clients_ = true;
   if (std::exchange(history.request_time, now) < window_.start_time) ++window_.active_client_count;
@@ -54,7 +60,8 @@ void Pacer::record_bulk_turn(MonotonicTime now) {
 }
 
 MonotonicTime Pacer::get_window_end() const {
-  return max_period_ == Duration() ? no_deadline : window_.start_time + window_duration;
+  return max_period_ == Duration() || has_fixed_period_ ? no_deadline
+                                                        : window_.start_time + window_duration;
 }
 
 void Pacer::evaluate_window(MonotonicTime now) {

@@ -26,6 +26,8 @@ class Pacer {
 
   // Zero disables pacing.
   void set_max_period(Duration period) { max_period_ = period; }
+  // For a loop that follows another's decision instead of its own requests. Zero disables pacing.
+  void set_fixed_period(Duration period);
   // A router's period is shorter at a higher rate. A member's is the longest of its routers', but
   // together with its requests' wait for the disk at most the maximum.
   Duration get_period() const { return std::min(period_, max_period_ - disk_wait_); }
@@ -94,6 +96,7 @@ class Pacer {
   MonotonicTime bulk_turn_time_{};
   std::int64_t burst_turn_count_ = 0;
   bool has_clients_ = false;
+  bool has_fixed_period_ = false;
   bool is_paced_ = false;
   bool is_busy_ = false;
 };

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <string_view>
 
 #include "base/agreed_clock.h"
@@ -8,6 +9,7 @@
 #include "base/logger.h"
 #include "base/metrics.h"
 #include "base/probe.h"
+#include "base/result.h"
 #include "base/time.h"
 #include "runtime/delay_gauge.h"
 #include "runtime/pacer.h"
@@ -19,6 +21,7 @@ namespace waybill {
 class Executor;
 class FileSystem;
 class Network;
+class Reactor;
 
 // Everything that one process of one node may observe or affect. It outlives the node's objects.
 // All methods are for the loop thread; background jobs may use only the FileSystem.
@@ -32,6 +35,8 @@ class Runtime : public WorkClock {
   // Reads the clock on every call (about 25 ns).
   // Bound long work with yield_if_needed, which also has an effect in the simulator.
   virtual MonotonicTime get_monotonic_time() = 0;
+  // The CPU time that the loop thread has used. It costs a system call.
+  virtual Duration get_cpu_time() = 0;
   // This host's wall clock, which may be wrong by any amount. Use get_wall_time.
   virtual WallTime read_host_clock() = 0;
   // Uniform 64 bits: cryptographically secure in the real runtime, seeded in the simulator.
@@ -39,6 +44,9 @@ class Runtime : public WorkClock {
   virtual Network& get_network() = 0;
   virtual FileSystem& get_file_system() = 0;
   virtual Executor& get_executor() = 0;
+  // Fails if the process is at its limit of threads or file descriptors. The result must not
+  // outlive this runtime.
+  virtual Result<std::unique_ptr<Reactor>> start_reactor() = 0;
   // Stops the node as a crash would, for example after a failed log sync. The real runtime does
   // not return. The simulator returns, discards all later output and destroys the node.
   virtual void stop_on_fatal_error(std::string_view reason) = 0;

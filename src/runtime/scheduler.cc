@@ -227,6 +227,7 @@ void Scheduler::advance_time(std::uint64_t work_unit_count) {
   }
   statistics_.cpu_times[context_.work_class] += elapsed;
   if (context_.work_class >= WorkClass::bulk) {
+    long_task_time_ += elapsed;
     shares_.charge_cost(context_.work_class, elapsed.count());
   } else {
     // A step that the kernel interrupted must not cost its class the following turns.

@@ -124,6 +124,8 @@ class Scheduler {
 
   static Duration get_quantum();
   std::uint64_t get_turn_count() const { return turn_count_; }
+  // The total time of bulk and maintenance tasks.
+  Duration get_long_task_time() const { return long_task_time_; }
   SchedulerStatistics take_statistics();
 
   // Returns when a turn is next required: MonotonicTime::min() for at once, or no_deadline.
@@ -170,6 +172,7 @@ class Scheduler {
   boost::intrusive::multiset<Waiter, TimerHook, boost::intrusive::constant_time_size<false>>
       timers_;
   Duration total_lag_{};
+  Duration long_task_time_{};
   SchedulerStatistics statistics_;
 };
 

@@ -31,6 +31,8 @@ class CountingRuntime final : public Runtime {
   Network& get_network() override { std::abort(); }
   FileSystem& get_file_system() override { std::abort(); }
   Executor& get_executor() override { std::abort(); }
+  Duration get_cpu_time() override { std::abort(); }
+  Result<std::unique_ptr<Reactor>> start_reactor() override { std::abort(); }
   void stop_on_fatal_error(std::string_view /*reason*/) override { std::abort(); }
 
  private:

@@ -1,7 +1,5 @@
 #include "simulated_runtime/simulated_network.h"
 
-#include <list>
-
 namespace waybill::simulated_runtime {
 
 class SimulatedNetwork::SimulatedListener final : public Listener {
@@ -20,17 +18,39 @@ class SimulatedNetwork::SimulatedListener final : public Listener {
   std::uint16_t port_;
 };
 
+// Its socket stays in the network that it left, and collects segments there.
+class SimulatedNetwork::DetachedSocket final : public DetachedStream {
+ public:
+  DetachedSocket(SimulatedNetwork& network, std::shared_ptr<Connection> connection,
+                 std::size_t end_index)
+      : network_(network), connection_(std::move(connection)), end_index_(end_index) {}
+  ~DetachedSocket() override {
+    if (connection_) network_.close_socket({connection_->id, end_index_}, true);
+  }
+
+  std::unique_ptr<Stream> attach_to(Network& network) override;
+
+ private:
+  SimulatedNetwork& network_;
+  std::shared_ptr<Connection> connection_;
+  std::size_t end_index_;
+};
+
 class SimulatedNetwork::SimulatedStream final : public Stream {
  public:
   SimulatedStream(SimulatedNetwork& network, std::shared_ptr<Connection> connection,
-                  std::size_t end_index)
+                  std::size_t end_index, bool was_connected)
       : network_(network),
         connection_(std::move(connection)),
         end_index_(end_index),
-        was_connected_(end_index == 1) {
-    if (!network_.is_halted_) network_.sockets_[get_id()] = {connection_, this};
+        was_connected_(was_connected) {
+    if (network_.is_halted_) return;
+    Socket& socket = network_.sockets_[get_id()];
+    socket.connection = connection_;
+    socket.stream = this;
   }
   ~SimulatedStream() override {
+    if (is_detached_) return;
     send_output();
     network_.close_socket(get_id(), true);
   }
@@ -44,6 +64,16 @@ class SimulatedNetwork::SimulatedStream final : public Stream {
     return connection_->ends[1 - end_index_].address;
   }
   bool was_connected() const override { return was_connected_; }
+
+  std::unique_ptr<DetachedStream> detach() override {
+    if (network_.find_stream(get_id()) != this || !was_connected_ || get_unsent_bytes() > 0)
+      return nullptr;
+    is_detached_ = true;
+    Socket& socket = network_.sockets_.at(get_id());
+    socket.stream = nullptr;
+    socket.segments.splice(socket.segments.begin(), unread_segments_);
+    return std::make_unique<DetachedSocket>(network_, connection_, end_index_);
+  }
 
   void flush_output() {
     is_flush_requested_ = false;
@@ -66,6 +96,8 @@ class SimulatedNetwork::SimulatedStream final : public Stream {
   static constexpr std::size_t max_read_bytes = 256 * kibibyte;
 
   void read_segment() {
+    // The call may have been posted before the connection left this network and returned.
+    if (unread_segments_.empty()) return;
     const std::uint64_t turn_number = network_.flush_count_;
     if (std::exchange(read_turn_number_, turn_number) != turn_number) turn_read_bytes_ = 0;
     const std::size_t byte_count = unread_segments_.front().bytes.size();
@@ -129,11 +161,25 @@ class SimulatedNetwork::SimulatedStream final : public Stream {
   std::size_t end_index_;
   bool was_connected_;
   bool is_flush_requested_ = false;
+  bool is_detached_ = false;
   std::list<Segment> unread_segments_;
   bool is_read_scheduled_ = false;
   std::uint64_t read_turn_number_ = 0;
   std::size_t turn_read_bytes_ = 0;
 };
+
+std::unique_ptr<Stream> SimulatedNetwork::DetachedSocket::attach_to(Network& network) {
+  auto& target = static_cast<SimulatedNetwork&>(network);
+  const SocketId id = {connection_->id, end_index_};
+  // The socket is absent only if the process has halted.
+  if (auto entry = network_.sockets_.extract(id)) {
+    for (std::size_t count = entry.mapped().segments.size(); count > 0; --count)
+      target.post_dispatch(id);
+    connection_->ends[end_index_].receiver = &target;
+    target.sockets_.insert(std::move(entry));
+  }
+  return std::make_unique<SimulatedStream>(target, std::move(connection_), end_index_, true);
+}
 
 Result<std::unique_ptr<Listener>> SimulatedNetwork::listen(const std::string& address,
                                                            Channel /*channel*/,
@@ -153,7 +199,7 @@ std::unique_ptr<Stream> SimulatedNetwork::connect(const std::string& address, Ch
   std::shared_ptr<Connection> connection =
       is_halted_ ? std::make_shared<Connection>()
                  : fabric_.open_connection(host_, *this, address, channel);
-  return std::make_unique<SimulatedStream>(*this, std::move(connection), 0);
+  return std::make_unique<SimulatedStream>(*this, std::move(connection), 0, false);
 }
 
 void SimulatedNetwork::flush_streams() {
@@ -171,20 +217,34 @@ void SimulatedNetwork::halt(bool notifies_peers) {
 }
 
 void SimulatedNetwork::receive_segment(Segment segment) {
+  const SocketId id = {segment.connection->id, segment.destination_index};
   if (segment.kind == Segment::Kind::connect) {
     // The kernel completes the handshake even if the process is paused.
-    sockets_[{segment.connection->id, 1}] = {segment.connection};
+    sockets_[id] = {segment.connection};
     fabric_.send_segment({segment.connection, 0, Segment::Kind::accept});
+    mailbox_.post([this, segment = std::move(segment)] { accept_connection(segment); });
+  } else if (const auto entry = sockets_.find(id); entry != sockets_.end()) {
+    entry->second.segments.push_back(std::move(segment));
+    post_dispatch(id);
   }
-  mailbox_.post([this, segment = std::move(segment)] { dispatch_segment(segment); });
 }
 
-void SimulatedNetwork::dispatch_segment(const Segment& segment) {
+void SimulatedNetwork::post_dispatch(SocketId id) {
+  mailbox_.post([this, id] { dispatch_segment(id); });
+}
+
+void SimulatedNetwork::dispatch_segment(SocketId id) {
+  const auto entry = sockets_.find(id);
+  if (entry == sockets_.end()) return;
+  Socket& socket = entry->second;
+  if (socket.stream == nullptr || socket.segments.empty()) return;
+  const Segment segment = std::move(socket.segments.front());
+  socket.segments.pop_front();
+  socket.stream->handle_segment(segment);
+}
+
+void SimulatedNetwork::accept_connection(const Segment& segment) {
   const SocketId id = {segment.connection->id, segment.destination_index};
-  if (segment.kind != Segment::Kind::connect) {
-    if (SimulatedStream* stream = find_stream(id)) stream->handle_segment(segment);
-    return;
-  }
   const auto entry = accept_handlers_.find(segment.get_destination().address);
   if (entry == accept_handlers_.end()) {
     close_socket(id, true);
@@ -192,7 +252,7 @@ void SimulatedNetwork::dispatch_segment(const Segment& segment) {
   }
   // The handler may destroy its listener.
   const AcceptHandler handle_accept = entry->second;
-  handle_accept(std::make_unique<SimulatedStream>(*this, segment.connection, 1));
+  handle_accept(std::make_unique<SimulatedStream>(*this, segment.connection, 1, true));
 }
 
 void SimulatedNetwork::close_socket(SocketId id, bool notifies_peer) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include <map>
 #include <memory>
 #include <vector>
@@ -27,6 +28,7 @@ class SimulatedNetwork final : public Network, SegmentReceiver {
   void halt(bool notifies_peers);
 
  private:
+  class DetachedSocket;
   class SimulatedListener;
   class SimulatedStream;
 
@@ -34,12 +36,16 @@ class SimulatedNetwork final : public Network, SegmentReceiver {
   using SocketId = std::pair<std::uint64_t, std::size_t>;
   struct Socket {
     std::shared_ptr<Connection> connection;
-    // Null until the process has accepted the connection.
+    // Null until the process has accepted the connection, and while that is detached.
     SimulatedStream* stream = nullptr;
+    // The segments that have arrived. The mailbox has a call of dispatch_segment for each.
+    std::list<Segment> segments;
   };
 
   void receive_segment(Segment segment) override;
-  void dispatch_segment(const Segment& segment);
+  void post_dispatch(SocketId id);
+  void dispatch_segment(SocketId id);
+  void accept_connection(const Segment& segment);
   void close_socket(SocketId id, bool notifies_peer);
   SimulatedStream* find_stream(SocketId id) const;
 

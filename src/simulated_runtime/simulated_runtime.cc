@@ -1,5 +1,7 @@
 #include "simulated_runtime/simulated_runtime.h"
 
+#include "simulated_runtime/simulated_reactor.h"
+
 namespace waybill::simulated_runtime {
 namespace {
 
@@ -8,9 +10,10 @@ constexpr Duration max_turn_duration = 20us;
 
 }  // namespace
 
-SimulatedRuntime::SimulatedRuntime(World& world, const std::string& host_name)
+SimulatedRuntime::SimulatedRuntime(World& world, Host& host, SimulatedRuntime* parent)
     : world_(world),
-      host_(world.get_host(host_name)),
+      host_(host),
+      parent_(parent),
       random_(world.get_random().fork()),
       network_(world.get_fabric(), host_, *mailbox_),
       file_system_(host_.disk, [this] { crash(); }),
@@ -21,7 +24,11 @@ SimulatedRuntime::SimulatedRuntime(World& world, const std::string& host_name)
                          [this](LogLevel, std::string_view event, std::string_view message) {
                            if (!has_crashed()) world_.print_log_record(host_.name, event, message);
                          });
-  if (!std::exchange(host_.has_power, true)) world_.get_fabric().release_held_segments();
+  if (parent_ != nullptr) {
+    if (parent_->has_crashed()) crash();
+  } else if (!std::exchange(host_.has_power, true)) {
+    world_.get_fabric().release_held_segments();
+  }
 }
 
 SimulatedRuntime::~SimulatedRuntime() {
@@ -41,6 +48,10 @@ MonotonicTime SimulatedRuntime::get_monotonic_time() {
   return host_.clock.get_monotonic_time(host_.turn_cpu_time);
 }
 
+Result<std::unique_ptr<Reactor>> SimulatedRuntime::start_reactor() {
+  return std::unique_ptr<Reactor>(std::make_unique<SimulatedReactor>(*this));
+}
+
 void SimulatedRuntime::stop_on_fatal_error(std::string_view reason) {
   if (has_crashed()) return;
   WAYBILL_LOG(*this, error, "fatal_error", "{}", reason);
@@ -53,10 +64,13 @@ void SimulatedRuntime::halt(bool notifies_peers) {
   mailbox_->callbacks.clear();
   network_.halt(notifies_peers);
   file_system_.halt();
+  for (SimulatedRuntime* process : world_.processes_) {
+    if (process->parent_ == this) process->halt(notifies_peers);
+  }
 }
 
 SimulatedTime SimulatedRuntime::get_next_turn_time() {
-  if (is_paused_ || has_crashed() || host_.clock.is_frozen()) return SimulatedTime::max();
+  if (is_paused() || has_crashed() || host_.clock.is_frozen()) return SimulatedTime::max();
   if (!mailbox_->callbacks.empty() || network_.has_unflushed_streams()) return busy_until_;
   return std::max(busy_until_, host_.clock.convert_deadline(get_scheduler().get_next_deadline()));
 }
@@ -88,6 +102,7 @@ void SimulatedRuntime::run_turn() {
     get_scheduler().end_turn();
   }
   host_.is_in_turn = false;
+  cpu_time_ += host_.turn_cpu_time;
   busy_until_ = world_.get_time() + std::exchange(host_.turn_cpu_time, 0ns) +
                 random_.draw_duration(1us, max_turn_duration);
 }

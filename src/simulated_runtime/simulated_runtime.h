@@ -24,7 +24,8 @@ namespace waybill::simulated_runtime {
 // runtime, and construct a new runtime with the same host name. The host keeps its disk and clock.
 class SimulatedRuntime final : public Runtime {
  public:
-  SimulatedRuntime(World& world, const std::string& host_name);
+  SimulatedRuntime(World& world, const std::string& host_name)
+      : SimulatedRuntime(world, world.get_host(host_name), nullptr) {}
   ~SimulatedRuntime() override;
 
   // Runs the world until `task` completes in this process. Aborts after `timeout`.
@@ -41,7 +42,7 @@ class SimulatedRuntime final : public Runtime {
   void pause() { is_paused_ = true; }
   void resume() { is_paused_ = false; }
 
-  bool is_paused() const { return is_paused_; }
+  bool is_paused() const { return is_paused_ || (parent_ != nullptr && parent_->is_paused_); }
   bool has_crashed() const { return !mailbox_->is_open; }
   // The argument of the first stop_on_fatal_error before a crash.
   const std::optional<std::string>& get_fatal_error() const { return fatal_error_; }
@@ -50,15 +51,21 @@ class SimulatedRuntime final : public Runtime {
   MonotonicTime get_monotonic_time() override;
   MonotonicTime measure_work(std::uint64_t resumed_task_count,
                              std::uint64_t work_unit_count) override;
+  Duration get_cpu_time() override { return cpu_time_; }
   WallTime read_host_clock() override { return host_.clock.get_wall_time() + host_.turn_cpu_time; }
   std::uint64_t generate_random() override { return random_.generate(); }
   Network& get_network() override { return network_; }
   FileSystem& get_file_system() override { return file_system_; }
   Executor& get_executor() override { return executor_; }
+  Result<std::unique_ptr<Reactor>> start_reactor() override;
   void stop_on_fatal_error(std::string_view reason) override;
 
  private:
+  friend class SimulatedReactor;
   friend class World;
+
+  // `parent` is null except for the runtime of a reactor.
+  SimulatedRuntime(World& world, Host& host, SimulatedRuntime* parent);
 
   template <typename T>
   static Task<bool> run_void_task(Task<T> task) {
@@ -72,12 +79,15 @@ class SimulatedRuntime final : public Runtime {
 
   World& world_;
   Host& host_;
+  SimulatedRuntime* parent_;
   Random random_;
   std::shared_ptr<Mailbox> mailbox_ = std::make_shared<Mailbox>();
   SimulatedNetwork network_;
   SimulatedFileSystem file_system_;
   SimulatedExecutor executor_;
   SimulatedTime busy_until_{};
+  // Of the finished turns.
+  Duration cpu_time_{};
   // The cost of the work in this turn that the host does not charge for.
   Duration uncharged_time_{};
   bool is_paused_ = false;

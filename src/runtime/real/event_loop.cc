@@ -27,12 +27,6 @@ timespec to_timespec(MonotonicTime time) {
   return {since_boot / 1s, (since_boot % 1s).count()};
 }
 
-Duration read_clock(clockid_t clock) {
-  timespec time{};
-  ::clock_gettime(clock, &time);
-  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
-}
-
 void control_descriptor(const FileDescriptor& epoll, int operation, int descriptor,
                         std::uint32_t events, Pollable* owner) {
   epoll_event event{.events = events, .data = {.ptr = owner}};
@@ -42,10 +36,16 @@ void control_descriptor(const FileDescriptor& epoll, int operation, int descript
 
 }  // namespace
 
+Duration read_clock(clockid_t clock) {
+  timespec time{};
+  ::clock_gettime(clock, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
 MonotonicTime read_boot_clock() { return MonotonicTime(read_clock(CLOCK_BOOTTIME)); }
 
-EventLoop::RotationTimer::RotationTimer(const FileDescriptor& epoll)
-    : event_(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
+EventLoop::RotationTimer::RotationTimer(const FileDescriptor& epoll, FileDescriptor event)
+    : event_(std::move(event)) {
   control_descriptor(epoll, EPOLL_CTL_ADD, event_.get(), EPOLLIN | EPOLLET, this);
 }
 
@@ -64,15 +64,32 @@ Duration EventLoop::RotationTimer::get_delay(MonotonicTime now) const {
   return duration_ ? std::max(*duration_, now - start_time_.value_or(now)) : Duration();
 }
 
-EventLoop::EventLoop(Scheduler& scheduler, Pacer& pacer)
+Result<EventLoop::Descriptors> EventLoop::Descriptors::open() {
+  bool are_open = true;
+  const auto own_descriptor = [&](int descriptor) {
+    are_open = are_open && descriptor >= 0;
+    return FileDescriptor(descriptor);
+  };
+  Descriptors descriptors{
+      own_descriptor(::epoll_create1(EPOLL_CLOEXEC)),
+      own_descriptor(::epoll_create1(EPOLL_CLOEXEC)),
+      own_descriptor(::epoll_create1(EPOLL_CLOEXEC)),
+      own_descriptor(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
+      own_descriptor(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
+      own_descriptor(::timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC | TFD_NONBLOCK))};
+  if (!are_open) return make_system_error("create", "an event loop");
+  return descriptors;
+}
+
+EventLoop::EventLoop(Scheduler& scheduler, Pacer& pacer, Descriptors descriptors)
     : scheduler_(scheduler),
       pacer_(pacer),
-      epoll_(::epoll_create1(EPOLL_CLOEXEC)),
-      urgent_epoll_(::epoll_create1(EPOLL_CLOEXEC)),
-      bulk_epoll_(::epoll_create1(EPOLL_CLOEXEC)),
-      rotation_(epoll_),
-      bulk_rotation_(bulk_epoll_),
-      timer_(::timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC | TFD_NONBLOCK)) {
+      epoll_(std::move(descriptors.epoll)),
+      urgent_epoll_(std::move(descriptors.urgent_epoll)),
+      bulk_epoll_(std::move(descriptors.bulk_epoll)),
+      rotation_(epoll_, std::move(descriptors.rotation_event)),
+      bulk_rotation_(bulk_epoll_, std::move(descriptors.bulk_rotation_event)),
+      timer_(std::move(descriptors.timer)) {
   // Edge-triggered, so the expiration count never has to be read.
   control_descriptor(epoll_, EPOLL_CTL_ADD, timer_.get(), EPOLLIN | EPOLLET, nullptr);
   control_descriptor(urgent_epoll_, EPOLL_CTL_ADD, timer_.get(), EPOLLIN | EPOLLET, nullptr);

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <cstdint>
+#include <ctime>
 #include <map>
 #include <optional>
 #include <span>
@@ -14,6 +15,7 @@
 
 namespace waybill {
 
+Duration read_clock(clockid_t clock);
 MonotonicTime read_boot_clock();
 
 // A file descriptor's owner.
@@ -31,7 +33,20 @@ class Pollable : public ListHook<> {
 // Drives a Scheduler from epoll.
 class EventLoop {
  public:
-  EventLoop(Scheduler& scheduler, Pacer& pacer);
+  // Those that a loop needs for itself.
+  struct Descriptors {
+    static Result<Descriptors> open();
+
+    FileDescriptor epoll;
+    FileDescriptor urgent_epoll;
+    FileDescriptor bulk_epoll;
+    FileDescriptor rotation_event;
+    FileDescriptor bulk_rotation_event;
+    FileDescriptor timer;
+  };
+
+  EventLoop(Scheduler& scheduler, Pacer& pacer,
+            Descriptors descriptors = Descriptors::open().value());
 
   // A turn dispatches the events of only a few descriptors with `is_bulk`, in rotation. Pass the
   // same value in every call for a descriptor.
@@ -86,7 +101,7 @@ class EventLoop {
   // its own, which epoll reports after those that were ready then.
   class RotationTimer final : Pollable {
    public:
-    explicit RotationTimer(const FileDescriptor& epoll);
+    RotationTimer(const FileDescriptor& epoll, FileDescriptor event);
 
     // Call it after dispatching the events of each poll.
     void observe_poll(bool is_saturated, MonotonicTime now);

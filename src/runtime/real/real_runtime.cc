@@ -11,6 +11,7 @@
 #include "runtime/real/posix_file_system.h"
 #include "runtime/real/socket_network.h"
 #include "runtime/real/thread_executor.h"
+#include "runtime/real/thread_reactor.h"
 
 namespace waybill {
 namespace {
@@ -115,6 +116,8 @@ MonotonicTime RealRuntime::measure_work(std::uint64_t /*resumed_task_count*/,
   return read_boot_clock();
 }
 
+Duration RealRuntime::get_cpu_time() { return read_clock(CLOCK_THREAD_CPUTIME_ID); }
+
 WallTime RealRuntime::read_host_clock() { return std::chrono::system_clock::now(); }
 
 std::uint64_t RealRuntime::generate_random() {
@@ -129,6 +132,10 @@ std::uint64_t RealRuntime::generate_random() {
 Network& RealRuntime::get_network() { return components_->network; }
 FileSystem& RealRuntime::get_file_system() { return components_->file_system; }
 Executor& RealRuntime::get_executor() { return components_->executor; }
+
+Result<std::unique_ptr<Reactor>> RealRuntime::start_reactor() {
+  return start_thread_reactor(components_->loop);
+}
 
 void RealRuntime::stop_on_fatal_error(std::string_view reason) {
   get_logger().write_record(LogLevel::error, "fatal_error", reason);

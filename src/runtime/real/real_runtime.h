@@ -47,11 +47,13 @@ class RealRuntime final : public Runtime {
   MonotonicTime get_monotonic_time() override;
   MonotonicTime measure_work(std::uint64_t resumed_task_count,
                              std::uint64_t work_unit_count) override;
+  Duration get_cpu_time() override;
   WallTime read_host_clock() override;
   std::uint64_t generate_random() override;
   Network& get_network() override;
   FileSystem& get_file_system() override;
   Executor& get_executor() override;
+  Result<std::unique_ptr<Reactor>> start_reactor() override;
   void stop_on_fatal_error(std::string_view reason) override;
 
  private:

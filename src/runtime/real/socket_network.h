@@ -19,6 +19,7 @@ class SocketNetwork final : public Network {
                                            AcceptHandler handle_accept) override;
   std::unique_ptr<Stream> connect(const std::string& address, Channel channel) override;
   Duration get_input_delay() const override { return environment_.loop.get_input_delay(); }
+  const SocketEnvironment& get_environment() const { return environment_; }
 
  private:
   const TlsContext* find_tls_context(Channel channel) const;

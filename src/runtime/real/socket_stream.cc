@@ -5,6 +5,7 @@
 
 #include "base/bytes.h"
 #include "runtime/executor.h"
+#include "runtime/real/socket_network.h"
 #include "runtime/real/socket_readiness.h"
 #include "runtime/real/tls_handshake.h"
 
@@ -23,6 +24,22 @@ constexpr std::size_t max_idle_buffer_bytes = 256 * kibibyte;
 void set_option(int socket, int level, int name, int value) {
   ::setsockopt(socket, level, name, &value, sizeof(value));
 }
+
+class DetachedSocket final : public DetachedStream {
+ public:
+  DetachedSocket(TlsSocket socket, std::string peer_address)
+      : socket_(std::move(socket)), peer_address_(std::move(peer_address)) {}
+
+  std::unique_ptr<Stream> attach_to(Network& network) override {
+    return std::make_unique<SocketStream>(static_cast<SocketNetwork&>(network).get_environment(),
+                                          std::move(socket_.socket), std::move(socket_.session),
+                                          std::move(peer_address_));
+  }
+
+ private:
+  TlsSocket socket_;
+  std::string peer_address_;
+};
 
 }  // namespace
 
@@ -62,9 +79,17 @@ SocketStream::SocketStream(const SocketEnvironment& environment, std::string pee
   setup_tasks_.spawn_inline(run_setup(connect_socket(channel, tls_context)));
 }
 
+SocketStream::SocketStream(const SocketEnvironment& environment, FileDescriptor socket,
+                           std::optional<TlsSession> tls, std::string peer_address)
+    : SocketStream(environment, std::move(socket), std::move(peer_address), Channel::internal,
+                   nullptr) {
+  tls_ = std::move(tls);
+  if (has_buffered_input()) request_delivery();
+}
+
 SocketStream::~SocketStream() {
   if (socket_.is_open()) static_cast<void>(send_output());
-  detach_socket();
+  close_socket();
 }
 
 Task<> SocketStream::run_setup(Task<Status> setup) {
@@ -153,10 +178,22 @@ void SocketStream::set_bulk(bool is_bulk) {
   environment_.loop.add_descriptor(socket_.get(), interest_, *this, is_bulk);
 }
 
-void SocketStream::detach_socket() {
-  if (!socket_.is_open()) return;
+std::unique_ptr<DetachedStream> SocketStream::detach() {
+  CHECK(is_internal_);
+  if (!socket_.is_open() || get_unsent_bytes() > 0) return nullptr;
+  stop_polling();
+  return std::make_unique<DetachedSocket>(
+      TlsSocket{std::exchange(socket_, FileDescriptor()), std::exchange(tls_, {})}, peer_address_);
+}
+
+void SocketStream::stop_polling() {
   allow_pacing();
   environment_.loop.remove_descriptor(socket_.get(), *this, is_bulk_);
+}
+
+void SocketStream::close_socket() {
+  if (!socket_.is_open()) return;
+  stop_polling();
   TlsSocket closed{std::exchange(socket_, FileDescriptor()), std::exchange(tls_, {})};
   // Thousands of clients may disconnect at once.
   if (closed.session && !is_internal_)
@@ -173,7 +210,7 @@ void SocketStream::update_interest() {
 }
 
 void SocketStream::fail_stream(Error error) {
-  detach_socket();
+  close_socket();
   error.code = ErrorCode::unavailable;
   unreported_error_ = std::move(error);
   request_flush();

@@ -33,6 +33,9 @@ class SocketStream final : Pollable, public Stream, public ListHook<SocketStream
   // Starts to connect.
   SocketStream(const SocketEnvironment& environment, std::string peer_address, Channel channel,
                const TlsContext* tls_context);
+  // Continues a connection to another node that was detached.
+  SocketStream(const SocketEnvironment& environment, FileDescriptor socket,
+               std::optional<TlsSession> tls, std::string peer_address);
   ~SocketStream() override;
 
   std::size_t get_unsent_bytes() const override { return get_pending_bytes() - sent_bytes_; }
@@ -41,6 +44,7 @@ class SocketStream final : Pollable, public Stream, public ListHook<SocketStream
   bool is_handshaking() const override { return is_handshaking_; }
   void allow_pacing() override;
   void set_bulk(bool is_bulk) override;
+  std::unique_ptr<DetachedStream> detach() override;
 
   // Closes an accepted stream that is still in its TLS handshake.
   void abort_handshake();
@@ -56,7 +60,8 @@ class SocketStream final : Pollable, public Stream, public ListHook<SocketStream
   Task<Status> secure_socket(FileDescriptor socket, TlsContext context,
                              std::optional<std::string> server_host);
   void attach_socket(FileDescriptor socket);
-  void detach_socket();
+  void close_socket();
+  void stop_polling();
   void update_interest();
   // Closes the socket now and reports `error` to the handler at the end of the turn.
   void fail_stream(Error error);
