@@ -25,6 +25,7 @@ namespace waybill {
   X(illegal_operation, 20, "IllegalOperation")                                    \
   X(invalid_bson, 22, "InvalidBSON")                                              \
   X(already_initialized, 23, "AlreadyInitialized")                                \
+  X(lock_timeout, 24, "LockTimeout")                                              \
   X(namespace_not_found, 26, "NamespaceNotFound")                                 \
   X(index_not_found, 27, "IndexNotFound")                                         \
   X(path_not_viable, 28, "PathNotViable")                                         \
@@ -62,6 +63,7 @@ namespace waybill {
   X(operation_failed, 96, "OperationFailed")                                      \
   X(unsatisfiable_write_concern, 100, "UnsatisfiableWriteConcern")                \
   X(not_exact_value_field, 111, "NotExactValueField")                             \
+  X(write_conflict, 112, "WriteConflict")                                         \
   X(command_not_supported, 115, "CommandNotSupported")                            \
   X(conflicting_operation_in_progress, 117, "ConflictingOperationInProgress")     \
   X(namespace_not_sharded, 118, "NamespaceNotSharded")                            \
@@ -79,10 +81,16 @@ namespace waybill {
   X(transaction_too_old, 225, "TransactionTooOld")                                \
   X(cursor_killed, 237, "CursorKilled")                                           \
   X(not_implemented, 238, "NotImplemented")                                       \
+  X(snapshot_too_old, 239, "SnapshotTooOld")                                      \
   X(conversion_failure, 241, "ConversionFailure")                                 \
+  X(snapshot_unavailable, 246, "SnapshotUnavailable")                             \
+  X(no_such_transaction, 251, "NoSuchTransaction")                                \
+  X(transaction_committed, 256, "TransactionCommitted")                           \
+  X(transaction_too_large, 257, "TransactionTooLarge")                            \
   X(invalid_resume_token, 260, "InvalidResumeToken")                              \
   X(too_many_logical_sessions, 261, "TooManyLogicalSessions")                     \
   X(exceeded_time_limit, 262, "ExceededTimeLimit")                                \
+  X(not_supported_in_transaction, 263, "OperationNotSupportedInTransaction")      \
   X(index_build_aborted, 276, "IndexBuildAborted")                                \
   X(change_stream_fatal_error, 280, "ChangeStreamFatalError")                     \
   X(change_stream_history_lost, 286, "ChangeStreamHistoryLost")                   \
@@ -96,6 +104,7 @@ namespace waybill {
   X(duplicate_key, 11000, "DuplicateKey")                                         \
   X(interrupted, 11601, "Interrupted")                                            \
   X(out_of_disk_space, 14031, "OutOfDiskSpace")                                   \
+  X(range_lost, 9001440, "RangeLost")                                             \
   X(stale_routing, 9000001, "StaleRouting")                                       \
   X(shard_behind, 9000002, "ShardBehind")                                         \
   X(not_primary, 9000003, "NotPrimary")                                           \
