@@ -1,12 +1,13 @@
 #!/usr/bin/env bash
 # Installs third-party programs for tests and benchmarks into build/peers (or $WAYBILL_PEERS).
 #
-# Usage: scripts/install_peers.sh [mongodb] [clients] [mongosh] [promtool] [python_tools]
+# Usage: scripts/install_peers.sh [mongodb] [clients] [mongosh] [promtool] [python_tools] [valkey]
 #   mongodb       MongoDB 7.0.34, a release build, from conda-forge (requires micromamba)
 #   clients       PyMongo and the database tools, from conda-forge (requires micromamba)
 #   mongosh       the MongoDB shell, from npm
 #   promtool      Prometheus's rule checker, from Debian's package, without installing its service
 #   python_tools  Ruff and mypy, from conda-forge (requires micromamba)
+#   valkey        Valkey 9.1 from conda-forge (requires micromamba), and twemproxy and HAProxy from Debian
 # The default is the first four, which the tests need.
 set -euo pipefail
 
@@ -35,15 +36,20 @@ install_mongosh() {
     mongosh@2.14.4
 }
 
-install_promtool() {
-  local prefix=$peers_directory/promtool
-  [[ -x $prefix/bin/promtool ]] && return
-  echo "installing promtool into $prefix"
+# install_debian_peer NAME PROGRAM PACKAGE...
+# Unpacks the packages' programs and libraries, so that no service is installed.
+install_debian_peer() {
+  local prefix=$peers_directory/$1 program=$2
+  shift 2
+  [[ -x $prefix/bin/$program ]] && return
+  echo "installing $* into $prefix"
   mkdir -p "$prefix/bin"
-  (cd "$prefix" && apt-get download -qq prometheus)
-  dpkg-deb --fsys-tarfile "$prefix"/prometheus_*.deb |
-    tar --extract --directory "$prefix/bin" --strip-components 3 ./usr/bin/promtool
-  rm "$prefix"/prometheus_*.deb
+  (cd "$prefix" && apt-get download -qq "$@")
+  for package in "$prefix"/*.deb; do
+    dpkg-deb --extract "$package" "$prefix"
+    rm "$package"
+  done
+  ln -sfr "$prefix"/usr/*bin/* "$prefix/bin"
 }
 
 (($# > 0)) || set -- mongodb clients mongosh promtool
@@ -52,10 +58,15 @@ for peer in "$@"; do
     mongodb) install_conda_peer mongodb mongos mongodb=7.0.34 ;;
     clients) install_conda_peer clients mongodump 'pymongo>=4.10' mongo-tools ;;
     mongosh) install_mongosh ;;
-    promtool) install_promtool ;;
+    promtool) install_debian_peer promtool promtool prometheus ;;
     python_tools) install_conda_peer python_tools mypy ruff mypy 'pymongo>=4.10' ;;
+    valkey)
+      install_conda_peer valkey valkey-server valkey-server=9.1
+      install_debian_peer proxies haproxy nutcracker libyaml-0-2 haproxy liblua5.3-0 \
+        libopentracing-c-wrapper0 libopentracing1
+      ;;
     *)
-      echo "unknown peer '$peer'; expected mongodb, clients, mongosh, promtool or python_tools" >&2
+      echo "unknown peer '$peer'; expected mongodb, clients, mongosh, promtool, python_tools or valkey" >&2
       exit 2
       ;;
   esac

@@ -10,7 +10,7 @@ export const waybillBinary =
 
 /**
  * Returns the path of a program that scripts/install_peers.sh installs.
- * @param {'mongodb' | 'clients' | 'mongosh' | 'promtool'} peer
+ * @param {'mongodb' | 'clients' | 'mongosh' | 'promtool' | 'valkey' | 'proxies'} peer
  * @param {string} program
  */
 export function getPeerProgram(peer, program) {

@@ -1,0 +1,2 @@
+add_executable(waybill_valkey_load load.cc)
+target_link_libraries(waybill_valkey_load PRIVATE waybill_bench)
