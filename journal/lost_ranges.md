@@ -40,7 +40,9 @@ The shard's intervals equal the catalog's, so the comparison needs the moves.
 
 The departures were first stored by shard identifier. A tester (a model) removed a shard and added it again, which changes the identifier, and its old
 disk served a deleted document. They are now stored by name. Moves that release 0.2.0 or a lost config service committed are bounded only by the shard's
-version, which a shard that was removed then no longer has.
+version, which a shard that was removed then no longer has. So a move to a shard that owns no range also records that version: whatever the shard owned before it
+has departed, whoever committed those moves. It is a number of its own, because a departure of all keys would widen every later one that merges into it.
+`recover-config` had also assumed that a collection on one shard has never moved, although the other shard may have been removed.
 
 The former copy may be newer than the backup, and the report may be a false one. So a load deletes it only with `--replace-outdated`.
 

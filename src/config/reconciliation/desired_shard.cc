@@ -8,10 +8,10 @@ namespace waybill::config {
 namespace {
 
 std::vector<DesiredCollection::ReturnedRange> list_returned_ranges(
-    const Collection& collection, const messages::ShardRecord& shard) {
-  const MoveHistory history = get_move_history(collection, shard);
+    const Collection& collection, const messages::ShardRecord& shard, const MoveHistory& history) {
   std::vector<DesiredCollection::ReturnedRange> returned;
   if (history.last_arrival_version() == 0) return returned;
+  if (history.last_empty_version() != 0) returned.push_back({{}, history.last_empty_version()});
   for (const MoveHistory::Departure& departure : history.departures()) {
     collection.get_table().visit_ranges(
         departure.min(), departure.max(), [&](const routing::RangeView& range) {
@@ -58,8 +58,12 @@ DesiredShard describe_desired_shard(const Catalog& catalog, const messages::Shar
   DesiredShard desired{.last_incarnation = catalog.cluster.last_incarnation()};
   for (const auto& [name, collection] : catalog.collections) {
     if (collection.record.state() != CollectionRecord::DROPPING) {
-      desired.collections.push_back(describe_desired_collection(collection, shard));
-      desired.collections.back().returned_ranges = list_returned_ranges(collection, record);
+      DesiredCollection& added =
+          desired.collections.emplace_back(describe_desired_collection(collection, shard));
+      const MoveHistory history = get_move_history(collection, record);
+      added.returned_ranges = list_returned_ranges(collection, record, history);
+      added.last_empty_version = history.last_empty_version();
+      added.first_arrival_id = history.first_arrival_id();
     } else if (std::ranges::count(collection.record.named_shard_ids(), to_underlying(shard)) > 0) {
       desired.tombstones.push_back(collection.get_incarnation());
     }

@@ -32,6 +32,9 @@ struct DesiredCollection {
   // False until the creation has ended.
   bool may_have_documents = true;
   std::vector<ReturnedRange> returned_ranges;
+  // See MoveHistory.
+  std::uint64_t last_empty_version = 0;
+  std::uint64_t first_arrival_id = 0;
 };
 
 struct DesiredShard {
@@ -44,7 +47,7 @@ struct DesiredShard {
   std::vector<IncarnationId> tombstones;
 };
 
-// Leaves `returned_ranges` empty.
+// Leaves the fields from `returned_ranges` on empty.
 DesiredCollection describe_desired_collection(const Collection& collection, ShardId shard);
 
 // Leaves `decision` empty.

@@ -57,6 +57,10 @@ void record_move(const Collection& collection, const messages::MigrationDescript
   store_history(donor, record);
   MoveHistory recipient = get_move_history(collection, move.recipient());
   recipient.set_last_arrival_version(routing_version);
+  if (collection.get_table().get_range_count(ShardId{move.recipient().id()}) == 0) {
+    recipient.set_last_empty_version(routing_version - 1);
+    recipient.set_first_arrival_id(move.id());
+  }
   store_history(recipient, record);
 }
 

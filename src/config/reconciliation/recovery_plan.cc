@@ -235,9 +235,12 @@ class RecoveryPlanner {
     reconcile_indexes(parts, record);
     for (const Part& part : parts) {
       record.add_named_shard_ids(part.shard_index + 1);
-      *record.add_move_histories() =
-          make_unknown_history(shards_[part.shard_index].shard().name(),
-                               parts.size() > 1 ? part.collection.shard_version() : 0);
+      // The other shard of a move may have been removed since.
+      const std::uint64_t shard_version = part.collection.shard_version();
+      const bool may_have_moved =
+          parts.size() > 1 || shard_version > part.collection.metadata().key_version();
+      *record.add_move_histories() = make_unknown_history(shards_[part.shard_index].shard().name(),
+                                                          may_have_moved ? shard_version : 0);
       DesiredCollection& desired = plan_.shards[part.shard_index].collections.emplace_back();
       desired.metadata = metadata;
       desired.owned_intervals = part.owned;

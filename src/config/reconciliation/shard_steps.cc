@@ -31,7 +31,10 @@ ShardStep plan_migration_end(const DesiredShard& desired, const ShardCatalog::Mi
     decision.set_is_committed(
         std::ranges::any_of(collection->owned_intervals,
                             [&](const KeyInterval& owned) { return owned.contains(copied); }));
-    decision.set_routing_version(part->shard_version() + 1);
+    // A shard that has joined its first arrival knows that it owned nothing before.
+    const bool is_first_arrival = joined.id() == collection->first_arrival_id;
+    decision.set_routing_version(
+        std::max(part->shard_version(), is_first_arrival ? collection->last_empty_version : 0) + 1);
   }
   return {fmt::format("the end of migration {}", joined.id()), std::move(request)};
 }

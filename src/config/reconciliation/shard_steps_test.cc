@@ -72,6 +72,17 @@ TEST_F(ShardStepsTest, ARangeThatMovedAwayAndBackIsOutdated) {
   EXPECT_FALSE(plan_request<CreateIncarnationRequest>(report).lacks_documents());
 }
 
+TEST_F(ShardStepsTest, AnArrivalAtAnEmptyShardOutdatesItsCopyWithoutARecordedDeparture) {
+  const ShardCatalog report = capture_report();
+  move_interval({}, 2);
+  CatalogChange change;
+  auto& record = *edit_collection(get_collection(), change).mutable_record();
+  for (MoveHistory& history : *record.mutable_move_histories()) history.clear_departures();
+  commit_plan(change);
+  move_interval({}, 1);
+  EXPECT_EQ(find_returned_intervals(report), Intervals{KeyInterval()});
+}
+
 TEST_F(ShardStepsTest, LaterMovesAndLongBoundsHideNoReturnedRange) {
   const KeyInterval returned{std::string(40, 'c'), "d" + std::string(40, '\xff')};
   const ShardCatalog report = capture_report();
