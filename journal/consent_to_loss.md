@@ -22,7 +22,7 @@ A tester (a model) then hid a lost disk in two more ways: the second disk was lo
 byte cut a log short, which lost 200 of 200. In both, the member had known of its loss and forgotten it. It now stores a bound: its admission entry, or the last entry beyond the
 damage. A flag would have had to be cleared durably before the recovery ended. A bound needs no clearing, and also shows when the winner has everything.
 
-Padding between two intact batches shows that earlier damage is no torn write. Damage within a log's last two batches, or without direct I/O within its last segment, still looks like a torn write, and two *old* disks without markers look like a power cut. The current disks are then protected only by the next section.
+Padding between two intact batches shows that earlier damage is no torn write. Damage within a log's last two batches, or without direct I/O within its last segment, looks like a torn write, and to their own set two *old* disks without markers look like a power cut. [Other evidence](commit_evidence.md) covers those.
 
 `accept-loss` has no protocol of its own. It describes the loss, asks, checks that the description still holds, and calls `trust-disk` on the winner.
 

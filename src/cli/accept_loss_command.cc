@@ -12,13 +12,30 @@ namespace {
 using cluster::Administrator;
 using replication::MemberStatus;
 
+std::string describe_cause(const MemberStatus& survivor) {
+  const std::string& set_name = survivor.replica_set().name();
+  if (survivor.lost_index() > 0) {
+    return fmt::format("No disk of {} holds its acknowledged entry {}.", set_name,
+                       survivor.lost_index());
+  }
+  if (survivor.lacks_witnessed_entry() && survivor.lost_member_names().empty())
+    return fmt::format("No disk of {} holds all that other nodes have seen it commit.", set_name);
+  const auto& tail_names = survivor.damaged_tail_member_names();
+  std::vector<std::string> disk_names;
+  for (const std::string& name : survivor.lost_member_names()) {
+    if (std::ranges::count(tail_names, name) == 0) disk_names.push_back(name);
+  }
+  if (tail_names.empty())
+    return fmt::format("{} have lost their disks.", fmt::join(disk_names, " and "));
+  return fmt::format(
+      "The disk of {} is lost, and the log of {} ends with a damaged entry. If a power cut tore "
+      "that entry, no acknowledged write is lost.",
+      fmt::join(disk_names, " and "), fmt::join(tail_names, " and "));
+}
+
 std::string describe_lost_entries(const MemberStatus& survivor) {
   const std::string& set_name = survivor.replica_set().name();
-  const std::string cause = survivor.lost_index() > 0
-                                ? fmt::format("No disk of {} holds its acknowledged entry {}.",
-                                              set_name, survivor.lost_index())
-                                : fmt::format("{} have lost their disks.",
-                                              fmt::join(survivor.lost_member_names(), " and "));
+  const std::string cause = describe_cause(survivor);
   if (survivor.last_index() == 0) {
     return fmt::format("{} Every member is empty, so all data of {} is given up.", cause, set_name);
   }

@@ -16,6 +16,7 @@
 #include "config/reconciliation/claim_reports.h"
 #include "config/reconciliation/shard_reset.h"
 #include "config/topology/cluster_lifecycle.h"
+#include "config/topology/commit_witness.h"
 #include "config/topology/membership_monitor.h"
 
 namespace waybill::config {
@@ -23,12 +24,13 @@ namespace {
 
 // The work of one term as primary. Destroying it cancels that work.
 struct PrimaryTasks {
-  PrimaryTasks(const Context& context, std::uint64_t& balancer_round_count)
+  PrimaryTasks(const Context& context, CommitWitness& witness, std::uint64_t& balancer_round_count)
       : collections(context),
         migrations(context),
         balancer(context, balancer_round_count),
         tasks(context.runtime) {
     tasks.spawn(run_membership_monitor(context));
+    tasks.spawn(witness.run_recording());
     tasks.spawn(run_primary_balancer(context));
     tasks.spawn(retire_lost_sets(context));
   }
@@ -56,6 +58,7 @@ struct ConfigServer::Components {
         claim_reports(context, server),
         reads(context, server),
         relay(runtime, server, log),
+        witness(context, server, relay),
         commands(context, server, balancer_round_count) {
     register_lifecycle_handlers(context, server);
   }
@@ -68,7 +71,7 @@ struct ConfigServer::Components {
       log.append_first_change(make_initialization(context.catalog, options));
     }
     verifier.start_tasks();
-    primary_tasks.emplace(context, balancer_round_count);
+    primary_tasks.emplace(context, witness, balancer_round_count);
   }
 
   Options options;
@@ -80,6 +83,7 @@ struct ConfigServer::Components {
   std::uint64_t balancer_round_count = 0;
   ReadService reads;
   RouterRelay relay;
+  CommitWitness witness;
   CommandService commands;
   std::optional<PrimaryTasks> primary_tasks;
 };

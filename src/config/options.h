@@ -79,6 +79,8 @@ struct Options {
   Duration confirmation_timeout = 10s;
   // How often the primary asks each shard for its members.
   Duration membership_poll_interval = 10s;
+  // How often it logs what the shards have committed.
+  Duration commit_evidence_interval = 2s;
 };
 
 }  // namespace waybill::config

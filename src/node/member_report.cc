@@ -56,7 +56,7 @@ std::string MemberReport::get_failure_domain() const {
 }
 
 bool MemberReport::awaits_consent() const {
-  return status.ok() && (status->lost_index() > 0 || !status->lost_member_names().empty());
+  return status.ok() && replication::awaits_consent(*status);
 }
 
 Task<std::vector<MemberReport>> query_members(Runtime& runtime, rpc::Client& client,

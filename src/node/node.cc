@@ -1,6 +1,7 @@
 #include "node/node.h"
 
 #include "config/config_server.h"
+#include "messages/cluster_methods.h"
 #include "messages/config_methods.h"
 #include "messages/node_methods.h"
 #include "messages/shard_record.h"
@@ -9,6 +10,7 @@
 #include "node/monitor.h"
 #include "node/version.h"
 #include "replication/log/log_check.h"
+#include "replication/replica.h"
 #include "router/router.h"
 #include "shard/shard_server.h"
 
@@ -79,8 +81,7 @@ Status Node::start_member(storage::EngineFactory engine_factory) {
     replica_ = &shard_server_->get_replica();
     config_client_ = std::make_unique<replication::ReplicaSetClient>(runtime_, *client_,
                                                                      make_config_set(settings_));
-    replica_->set_registry(
-        [this](MonotonicTime deadline) { return read_registered_members(deadline); });
+    replica_->set_registry([this](Duration timeout) { return read_registration(timeout); });
     tasks_.spawn(await_recovery(shard_server_->start()));
   } else {
     config::Options options = settings_.config;
@@ -95,17 +96,28 @@ Status Node::start_member(storage::EngineFactory engine_factory) {
   return {};
 }
 
-Task<Result<replication::ReplicaSet>> Node::read_registered_members(MonotonicTime deadline) {
+Task<Result<replication::Registration>> Node::read_registration(Duration timeout) {
   messages::ListShardsRequest request;
   request.set_is_linearizable(true);
   request.set_skips_verification(true);
-  CO_ASSIGN_OR_RETURN(const messages::ListShardsReply reply,
-                      co_await config_client_->call_primary_idempotent(
-                          messages::config_methods::list_shards, request, deadline));
+  CO_ASSIGN_OR_RETURN(
+      const messages::ListShardsReply reply,
+      co_await config_client_->call_primary_idempotent(
+          messages::config_methods::list_shards, request, runtime_.get_deadline_after(timeout)));
   const auto shard = std::ranges::find(reply.shards(), client_->get_identity().set_name,
                                        &messages::ShardRecord::name);
-  co_return shard == reply.shards().end() ? replication::ReplicaSet()
-                                          : messages::make_replica_set(*shard);
+  if (shard == reply.shards().end()) co_return replication::Registration();
+  replication::Registration registration{messages::make_replica_set(*shard)};
+  messages::ReadCommitEvidenceRequest evidence_request;
+  evidence_request.set_set_id(shard->set_id());
+  Result<replication::CommitEvidence> evidence = co_await config_client_->call_primary_idempotent(
+      messages::cluster_methods::read_commit_evidence, evidence_request,
+      runtime_.get_deadline_after(timeout + messages::cluster_methods::max_evidence_delay));
+  // Release 0.2.0 collects none.
+  if (!evidence.ok() && evidence.error().code == ErrorCode::command_not_found)
+    co_return registration;
+  CO_ASSIGN_OR_RETURN(registration.commit_evidence, std::move(evidence));
+  co_return registration;
 }
 
 void Node::start_clock_monitor() {

@@ -14,6 +14,7 @@ class ConfigServer;
 namespace waybill::replication {
 class Replica;
 class ReplicaSetClient;
+struct Registration;
 }  // namespace waybill::replication
 namespace waybill::router {
 class Router;
@@ -59,7 +60,7 @@ class Node {
 
   Status start_router();
   Status start_member(storage::EngineFactory engine_factory);
-  Task<Result<replication::ReplicaSet>> read_registered_members(MonotonicTime deadline);
+  Task<Result<replication::Registration>> read_registration(Duration timeout);
   void start_clock_monitor();
   replication::Options make_replication_options() const;
   Task<Result<messages::NodeStatus>> describe_node();

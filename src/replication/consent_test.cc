@@ -158,6 +158,76 @@ TEST_F(LostQuorumTest, RetiredMembersElectNobodyAlsoAfterARestart) {
   EXPECT_THAT(get_status(holder_).waiting_for(), HasSubstr("retired"));
 }
 
+// Two members have rebooted on copies of their disks, which lack the last commands.
+class OldQuorumTest : public ::testing::Test {
+ protected:
+  OldQuorumTest() {
+    set_.write_commands(3);
+    primary_ = set_.wait_until_converged();
+    for (const char* name : {"a", "b", "c"})
+      images_[name] = set_.get_disk(name).capture_image(TestSet::data_directory);
+  }
+
+  void reboot_on_old_disks(const std::vector<std::string>& names) {
+    for (const std::string& name : names) set_.cut_power(name);
+    for (const std::string& name : names) {
+      set_.get_disk(name).restore_image(TestSet::data_directory, images_[name]);
+      set_.start_member(name);
+    }
+  }
+
+  void expect_consent_needed() {
+    set_.get_world().run_for(10s);
+    ASSERT_EQ(set_.find_primary(), "");
+    set_.forget_commands();
+    set_.elect_with_consent();
+  }
+
+  TestSet set_;
+  std::string primary_;
+  std::map<std::string, simulated_runtime::DiskImage> images_;
+};
+
+TEST_F(OldQuorumTest, DeposedPrimaryKnowsThatBothDisksAreOld) {
+  set_.write_commands(3);
+  set_.wait_until_converged();
+  set_.get_member(primary_).get_runtime().pause();
+  set_.write_commands(3);
+  reboot_on_old_disks(set_.list_others(primary_));
+  set_.get_member(primary_).get_runtime().resume();
+  expect_consent_needed();
+}
+
+TEST_F(OldQuorumTest, FollowerWithAHungLogKnowsTheCommitIndex) {
+  const std::string laggard = set_.list_others(primary_)[0];
+  set_.get_world().get_host(laggard).hung_pools.insert(ThreadPool::log);
+  set_.write_commands(300, 1000);
+  set_.get_world().run_for(1s);
+  ASSERT_LT(set_.get_replica(laggard).get_last_position().index,
+            set_.get_replica(primary_).get_applied_index());
+  reboot_on_old_disks(set_.list_others(laggard));
+  set_.get_world().get_host(laggard).hung_pools.clear();
+  expect_consent_needed();
+}
+
+TEST_F(OldQuorumTest, RegistryKnowsTheTimeOfACommittedEntry) {
+  set_.write_commands(1);
+  Registration registration;
+  registration.commit_evidence.set_set_id(set_.get_replica(primary_).get_replica_set().id());
+  registration.commit_evidence.set_time(
+      to_underlying(set_.get_replica(primary_).get_applied_time()));
+  const auto read_registry = [](Registration copy) -> Task<Result<Registration>> {
+    co_return copy;
+  };
+  set_.set_registry([=](Duration /*timeout*/) { return read_registry(registration); });
+  reboot_on_old_disks({"a", "b", "c"});
+  expect_consent_needed();
+  // The same evidence does not stop the new history.
+  for (const char* name : {"a", "b", "c"}) set_.cut_power(name);
+  for (const char* name : {"a", "b", "c"}) set_.start_member(name);
+  set_.wait_until_converged();
+}
+
 TEST(DeposedPrimaryTest, DoesNotFillTwoEmptyDisksWithItsStaleLog) {
   TestSet set;
   set.write_commands(3);

@@ -35,6 +35,7 @@ class FaultRun {
     conditions = {};
     heal_faults();
     set_.get_world().run_for(2s);
+    accept_torn_tail();
     writers_.cancel_all();
     set_.wait_until_converged();
     set_.write_commands(1);
@@ -145,6 +146,14 @@ class FaultRun {
     damaged_name_ = moved_name_ = name;
     set_.kill_member(name);
     other_host_ = set_.exchange_host(name, other_host_);
+  }
+
+  // Beside one lost disk, a torn write looks like damage. The consent then loses nothing.
+  void accept_torn_tail() {
+    for (const std::string& name : names_) {
+      if (!set_.get_replica(name).get_status().damaged_tail_member_names().empty())
+        set_.elect_with_consent();
+    }
   }
 
   void start_transfer() { writers_.spawn(request_step_down()); }

@@ -6,6 +6,17 @@
 #include "replication/membership.h"
 
 namespace waybill::replication {
+namespace {
+
+std::string describe_lost_disk(const Tally& tally) {
+  if (tally.lost_index > 0)
+    return fmt::format("a disk with acknowledged entry {}", tally.lost_index);
+  if (tally.lost_member_names.empty())
+    return "a disk with the entries that other nodes have seen committed";
+  return fmt::format("the lost disk of {}", fmt::join(tally.lost_member_names, " or "));
+}
+
+}  // namespace
 
 const char* LocalMember::get_state_name() const {
   if (context_.is_rebuilding) return "rebuilding";
@@ -39,15 +50,12 @@ std::string LocalMember::describe_wait() const {
            cause;
   }
   if (!is_voter(core.get_members(), context_.name)) return "a primary that lists it as a member";
-  if (const Tally tally = core.get_tally();
-      tally.lost_index > 0 || !tally.lost_member_names.empty()) {
+  if (const Tally tally = core.get_tally(); tally.awaits_consent()) {
     return fmt::format(
         "{}: the longest log of the set ends at {}; put a data directory back, or run 'waybill "
         "cluster accept-loss {}'",
-        tally.lost_index > 0
-            ? fmt::format("a disk with acknowledged entry {}", tally.lost_index)
-            : fmt::format("the lost disk of {}", fmt::join(tally.lost_member_names, " or ")),
-        logs_.get_active_log()->get_last_index(), core.get_members().name());
+        describe_lost_disk(tally), logs_.get_active_log()->get_last_index(),
+        core.get_members().name());
   }
   const std::vector<std::string> silent_names = core.list_silent_voters();
   const std::string silence =
@@ -125,6 +133,9 @@ MemberStatus LocalMember::describe_status() {
   status.set_lost_index(tally.lost_index);
   status.mutable_lost_member_names()->Assign(tally.lost_member_names.begin(),
                                              tally.lost_member_names.end());
+  status.mutable_damaged_tail_member_names()->Assign(tally.damaged_tail_member_names.begin(),
+                                                     tally.damaged_tail_member_names.end());
+  status.set_lacks_witnessed_entry(tally.lacks_witnessed_entry);
   const std::vector<std::string>& discarded_paths = discarded_entries_.get_paths();
   status.mutable_discarded_entry_paths()->Assign(discarded_paths.begin(), discarded_paths.end());
   status.set_is_trusted_by_operator(core.get_disk_state().is_trusted_by_operator);

@@ -37,6 +37,12 @@ inline bool records_removals(const ReplicaSet& replica_set) {
   return replica_set.version() == 0 || !replica_set.removed_names().empty();
 }
 
+// Only an operator's consent to a loss is missing for the member's election.
+inline bool awaits_consent(const MemberStatus& status) {
+  return status.lost_index() > 0 || !status.lost_member_names().empty() ||
+         status.lacks_witnessed_entry();
+}
+
 // Returns what an operator must do about a set that does not have expected_voter_count voters.
 std::string describe_voter_repair(const ReplicaSet& replica_set);
 

@@ -79,13 +79,13 @@ class RemovedMemberTest : public MembershipTest {
     set_.wait_until_converged();
   }
 
-  Task<Result<ReplicaSet>> read_registry() {
+  Task<Result<Registration>> read_registry() {
     if (!is_registry_available_) co_return make_error(ErrorCode::unavailable, "no config service");
-    co_return members_;
+    co_return Registration{members_};
   }
 
   void enable_registry() {
-    set_.set_registry([this](MonotonicTime /*deadline*/) { return read_registry(); });
+    set_.set_registry([this](Duration /*timeout*/) { return read_registry(); });
   }
 
   // Leaves c running with a and b, whose disks are empty, and d stopped.
@@ -290,10 +290,10 @@ TEST_F(MembershipTest, MemberThatMissedAReplacementRecoversWithTheRegisteredMemb
     set_.kill_member(name);
     set_.exchange_host(name, {});
   }
-  const auto read_registry = [](ReplicaSet registered) -> Task<Result<ReplicaSet>> {
-    co_return registered;
+  const auto read_registry = [](ReplicaSet registered) -> Task<Result<Registration>> {
+    co_return Registration{std::move(registered)};
   };
-  set_.set_registry([&](MonotonicTime /*deadline*/) { return read_registry(members); });
+  set_.set_registry([&](Duration /*timeout*/) { return read_registry(members); });
   for (const char* name : {"a", "b", "d"}) set_.start_member(name);
   set_.elect_with_consent();
   EXPECT_TRUE(set_.check_commands().ok());

@@ -7,6 +7,7 @@
 
 #include "base/cluster_version.h"
 #include "replication/administration.pb.h"
+#include "replication/commit_evidence.pb.h"
 #include "replication/options.h"
 #include "replication/state_machine.h"
 #include "rpc/server.h"
@@ -19,8 +20,14 @@ namespace waybill::replication {
 
 class LocalMember;
 
-// Returns the set's registered membership, or an empty one if it is not registered.
-using RegistryReader = std::function<Task<Result<ReplicaSet>>(MonotonicTime deadline)>;
+// What another service knows of the set. Empty if the set is not registered.
+struct Registration {
+  ReplicaSet members;
+  CommitEvidence commit_evidence;
+};
+// Fails if the service does not answer within `timeout`, beyond the time that it takes to collect
+// the evidence.
+using RegistryReader = std::function<Task<Result<Registration>>(Duration timeout)>;
 
 enum class Urgency : std::uint8_t {
   batched,

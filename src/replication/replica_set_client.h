@@ -103,6 +103,8 @@ class ReplicaSetClient {
   // Checks the members that serve `kind`, at a limited rate.
   void check_members(RequestKind kind);
 
+  // A term whose first entry is committed, because a member has named its primary. May be zero.
+  Term get_primary_term() const { return primary_term_; }
   // The newest membership that this client has learned.
   const ReplicaSet& get_replica_set() const { return replica_set_; }
   // Adopts `replica_set` if its version is higher.

@@ -19,6 +19,10 @@ class DamageBudget {
   bool reserve_member(Process& process);
   // Counts every disk of the set as damaged for good. Returns false if one is damaged already.
   bool reserve_set(const std::string& set_name);
+  bool has_one_damaged_member(const std::string& set_name) const {
+    const auto found = damaged_member_by_set_.find(set_name);
+    return found != damaged_member_by_set_.end() && found->second != nullptr;
+  }
   // Forgets the members that serve, have caught up with their set, and can read their whole store.
   void release_repaired_members();
 

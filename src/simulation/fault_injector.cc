@@ -160,6 +160,7 @@ Task<> FaultInjector::supervise_processes() {
 
 void FaultInjector::supervise_process(Process& process) {
   check_cause_of_damage(process);
+  accept_torn_tail(process);
   if (!process.has_stopped()) return;
   const std::optional<std::string>& reason = process.get_fatal_error();
   if (reason &&
@@ -170,6 +171,18 @@ void FaultInjector::supervise_process(Process& process) {
   }
   if (random_.draw_boolean()) process.lose_power();
   process.start();
+}
+
+// Beside one lost disk, a write that a power cut has torn looks like damage. The consent loses
+// nothing then, which the checkers verify.
+void FaultInjector::accept_torn_tail(Process& process) {
+  if (!process.is_running() || !damage_budget_.has_one_damaged_member(process.get_set_name()))
+    return;
+  const replication::MemberStatus status = process.get_status();
+  if (status.lost_member_names_size() - status.damaged_tail_member_names_size() == 1 &&
+      !status.lacks_witnessed_entry()) {
+    process.trust_disk();
+  }
 }
 
 void FaultInjector::check_cause_of_damage(Process& process) {

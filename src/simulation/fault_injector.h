@@ -55,6 +55,7 @@ class FaultInjector {
   Task<> supervise_processes();
   void supervise_process(Process& process);
   void check_cause_of_damage(Process& process);
+  void accept_torn_tail(Process& process);
 
   // process_faults.cc
   Task<> crash_process(Process& target);

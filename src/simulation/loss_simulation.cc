@@ -7,6 +7,7 @@
 #include "messages/config_methods.h"
 #include "messages/lost_ranges.h"
 #include "messages/shard_record.h"
+#include "replication/membership.h"
 #include "simulation/cluster_parameters.h"
 #include "simulation/recovery_check.h"
 
@@ -72,6 +73,8 @@ SimulationReport LossSimulation::run() {
 Task<Status> LossSimulation::run_phases() {
   CO_RETURN_IF_ERROR(
       co_await cluster_.register_shards(runtime_.get_deadline_after(recovery_timeout)));
+  TaskGroup consents(runtime_);
+  consents.spawn(run_consents());
   CO_RETURN_IF_ERROR(co_await create_loss());
   TaskGroup tasks(runtime_);
   tasks.spawn(gap_check_.run_streams(HybridTime{manifest_.time()}));
@@ -169,6 +172,19 @@ Task<Status> LossSimulation::check_recovery() {
   co_return make_error(ErrorCode::timeout, "reads fail with: {}; the last restore ended with: {}",
                        client_.session.get_last_failure(),
                        status.ok() ? "success" : status.error().to_string());
+}
+
+Task<> LossSimulation::run_consents() {
+  while (true) {
+    co_await sleep_for(runtime_, 50ms);
+    if (cluster_.find_primary(lost_shard) != nullptr) has_restored_disks_ = false;
+    for (Process* member : cluster_.get_members(lost_shard)) {
+      if (has_restored_disks_ && member->is_running() &&
+          replication::awaits_consent(member->get_status())) {
+        member->trust_disk();
+      }
+    }
+  }
 }
 
 Task<> LossSimulation::run_client() {
@@ -280,6 +296,7 @@ LossSimulation::Disks LossSimulation::capture_disks() {
 void LossSimulation::restore_disks(const Disks& disks) {
   const std::vector<Process*> members = cluster_.get_members(lost_shard);
   for (Process* member : members) member->lose_power();
+  has_restored_disks_ = true;
   for (std::size_t index = 0; index < members.size(); ++index) {
     members[index]->restore_disk(disks[index]);
     members[index]->start();

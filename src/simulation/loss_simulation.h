@@ -33,6 +33,8 @@ class LossSimulation {
   Task<> roll_back_during_load();
   Task<Status> check_recovery();
 
+  // Consents to the loss that each call of restore_disks has caused, if the shard asks for that.
+  Task<> run_consents();
   Task<> run_client();
   Task<> run_restores();
   Task<> run_moves();
@@ -58,6 +60,8 @@ class LossSimulation {
   HistoryGapCheck gap_check_{cluster_, recorder_};
   std::string loss_kind_;
   bool rolls_back_load_;
+  // From restore_disks until the shard has a primary.
+  bool has_restored_disks_ = false;
   backup::Manifest manifest_;
   // A key has two after a write with an unknown outcome, and then gets no further write.
   std::map<Key, std::set<Version>> possible_versions_;

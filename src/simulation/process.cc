@@ -22,6 +22,7 @@ void Process::start() {
 void Process::kill() {
   if (runtime_) runtime_->crash();
   shutdown_task_.reset();
+  trust_task_.reset();
   node_.reset();
   runtime_.reset();
 }
@@ -47,6 +48,13 @@ Task<> Process::run_shutdown() {
   co_await yield(*runtime_);
   runtime_->crash();
 }
+
+void Process::trust_disk() {
+  if (!trust_task_) trust_task_.emplace(*runtime_);
+  if (trust_task_->get_task_count() == 0) trust_task_->spawn(run_trust_disk());
+}
+
+Task<> Process::run_trust_disk() { std::ignore = co_await node_->get_replica()->trust_disk(); }
 
 void Process::pause() {
   if (runtime_) runtime_->pause();

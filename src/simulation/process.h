@@ -31,6 +31,8 @@ class Process {
   void retire();
   // As SIGTERM: the node stops when it has handed over its work.
   void shut_down();
+  // As `waybill cluster trust-disk`, without waiting. Requires a running member.
+  void trust_disk();
   void pause();
   void resume();
   // These kill the node first.
@@ -67,6 +69,7 @@ class Process {
 
  private:
   Task<> run_shutdown();
+  Task<> run_trust_disk();
   bool is_running_member() const { return is_running() && !get_set_name().empty(); }
 
   simulated_runtime::World& world_;
@@ -74,6 +77,7 @@ class Process {
   std::optional<simulated_runtime::SimulatedRuntime> runtime_;
   std::unique_ptr<node::Node> node_;
   std::optional<TaskGroup> shutdown_task_;
+  std::optional<TaskGroup> trust_task_;
   bool is_retired_ = false;
 };
 

@@ -11,8 +11,7 @@ RouterRelay::RouterRelay(Runtime& runtime, rpc::Server& server, CatalogLog& log)
     : runtime_(runtime), log_(log), tasks_(runtime) {
   tasks_.spawn(announce_shard_changes());
   server.register_handler(relay::poll, [this](auto&& request) { return serve_poll(request); });
-  server.register_handler(relay::broadcast,
-                          [this](auto&& request) { return serve_broadcast(request); });
+  server.register_handler(relay::broadcast, [this](auto&& request) { return broadcast(request); });
 }
 
 Task<Result<messages::RouterInstruction>> RouterRelay::serve_poll(
@@ -53,7 +52,7 @@ Task<> RouterRelay::announce_shard_changes() {
   }
 }
 
-Task<Result<messages::BroadcastReply>> RouterRelay::serve_broadcast(
+Task<Result<messages::BroadcastReply>> RouterRelay::broadcast(
     const messages::BroadcastRequest& request) {
   remove_expired_subscribers();
   messages::BroadcastReply reply;

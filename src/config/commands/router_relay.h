@@ -15,6 +15,9 @@ class RouterRelay {
  public:
   RouterRelay(Runtime& runtime, rpc::Server& server, CatalogLog& log);
 
+  // Waits for the answers for up to answer_timeout.
+  Task<Result<messages::BroadcastReply>> broadcast(const messages::BroadcastRequest& request);
+
  private:
   // One instruction for one router. The broadcast owns it, and withdraws it by destroying it.
   struct Delivery : ListHook<> {
@@ -35,7 +38,6 @@ class RouterRelay {
   };
 
   Task<Result<messages::RouterInstruction>> serve_poll(messages::RouterPollRequest& request);
-  Task<Result<messages::BroadcastReply>> serve_broadcast(const messages::BroadcastRequest& request);
   void remove_expired_subscribers();
   // A router must not keep sending to a set that has been replaced, even if it sees no failure.
   Task<> announce_shard_changes();

@@ -56,6 +56,8 @@ Task<Status> Consensus::start() {
   }
   co_await loss_bound_.load();
   co_await loss_bound_.raise(logs_.get_active_log()->get_last_discarded_entry());
+  co_await tail_bound_.load();
+  co_await tail_bound_.raise(logs_.get_active_log()->get_last_tail_entry());
   CO_RETURN_IF_ERROR(co_await hard_state_file_.open());
   const std::optional<ReplicaSet> removal = co_await read_removal(context_);
   CO_ASSIGN_OR_RETURN(const bool has_retired, co_await has_retirement_file(context_));
@@ -82,6 +84,7 @@ LocalState Consensus::observe_local_state() const {
                    .last_entry = to_entry_id(log.get_last_position()),
                    .last_entry_time = log.get_last_position().time,
                    .loss_bound = loss_bound_.get_entry(),
+                   .tail_bound = tail_bound_.get_entry(),
                    .durable_index = log.get_durable_index(),
                    .applied_index = context_.applied_position.index,
                    .log_generation = logs_.get_generation(),

@@ -145,7 +145,9 @@ class Consensus {
   Core core_;
   HardStateFile hard_state_file_;
   RestartMarker marker_;
-  LossBound loss_bound_{context_};
+  LossBound loss_bound_{context_, "loss-bound"};
+  // From RecoveredLog::last_tail_entry.
+  LossBound tail_bound_{context_, "tail-bound"};
   rpc::Client client_;
   Published published_;
   bool is_serving_primary_ = false;

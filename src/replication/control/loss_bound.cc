@@ -10,14 +10,10 @@ namespace {
 // The sealed body is index:8 term:8.
 constexpr std::size_t body_bytes = sizeof(LogIndex) + sizeof(Term);
 
-std::string get_path(const MemberContext& context) {
-  return context.options.directory + "/loss-bound";
-}
-
 }  // namespace
 
 Task<> LossBound::load() {
-  auto read = [&file_system = context_.runtime.get_file_system(), path = get_path(context_)] {
+  auto read = [&file_system = context_.runtime.get_file_system(), path = path_] {
     return read_file(file_system, path);
   };
   const Result<std::string> bytes =
@@ -35,7 +31,7 @@ Task<> LossBound::raise(EntryId entry) {
   std::string body;
   append_little_endian(body, entry.index);
   append_little_endian(body, entry.term);
-  auto write = [&file_system = context_.runtime.get_file_system(), path = get_path(context_),
+  auto write = [&file_system = context_.runtime.get_file_system(), path = path_,
                 bytes = seal_bytes(body)] { return replace_file(file_system, path, bytes); };
   const Status written =
       co_await run_in_background(context_.runtime, ThreadPool::log, std::move(write));

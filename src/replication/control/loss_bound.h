@@ -1,16 +1,19 @@
 #pragma once
 
+#include <string>
+
 #include "replication/log/format.h"
 #include "replication/member_context.h"
 
 namespace waybill::replication {
 
-// For a member that knows that its disk has lost entries: an entry up to which it may have
-// acknowledged them. Unlike the restart marker, it survives a reboot. It is never deleted, because
-// it has no effect on a log that holds or outranks that entry.
+// For a member that knows or suspects that its disk has lost entries: an entry up to which it may
+// have acknowledged them. Unlike the restart marker, it survives a reboot. It is never deleted,
+// because it has no effect on a log that holds or outranks that entry.
 class LossBound {
  public:
-  explicit LossBound(const MemberContext& context) : context_(context) {}
+  LossBound(const MemberContext& context, const char* file_name)
+      : context_(context), path_(context.options.directory + '/' + file_name) {}
 
   // Zero if the member knows of no loss.
   EntryId get_entry() const { return entry_; }
@@ -21,6 +24,7 @@ class LossBound {
 
  private:
   const MemberContext& context_;
+  std::string path_;
   EntryId entry_;
 };
 

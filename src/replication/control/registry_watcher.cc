@@ -16,11 +16,13 @@ Task<> watch_registry(MemberContext& context, Consensus& consensus, RegistryRead
       co_await consensus.get_role_condition().wait(runtime.get_deadline_after(read_timeout));
       continue;
     }
-    const Result<ReplicaSet> members =
-        co_await read_registry(runtime.get_deadline_after(read_timeout));
-    if (members.ok()) {
+    const Result<Registration> registration = co_await read_registry(read_timeout);
+    if (registration.ok()) {
       context.awaits_registry = false;
-      consensus.run_step([&](Core& core) { core.learn_members(*members); });
+      consensus.run_step([&](Core& core) {
+        core.observe_commit_evidence(registration->commit_evidence);
+        core.learn_members(registration->members);
+      });
     }
     co_await sleep_for(
         runtime, context.awaits_registry ? context.options.get_heartbeat_interval() : read_timeout);

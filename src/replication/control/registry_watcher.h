@@ -5,8 +5,8 @@
 
 namespace waybill::replication {
 
-// Tells the Core the registered membership while the member is recovering and has no primary.
-// Members with empty or old disks could otherwise elect one that was removed. Clears
+// Tells the Core the Registration while the member is recovering and has no primary. Members with
+// empty or old disks could otherwise elect one that was removed, or that lacks entries. Clears
 // context.awaits_registry after the first answer.
 Task<> watch_registry(MemberContext& context, Consensus& consensus, RegistryReader read_registry);
 

@@ -1,5 +1,6 @@
 // Core's part in elections, as a voter and as a candidate.
 #include <algorithm>
+#include <limits>
 
 #include "replication/core/core.h"
 
@@ -59,6 +60,9 @@ VoteReply Core::make_vote_reply(Term term, const std::string& candidate_name) co
   *reply.mutable_marker() = disk_.marker;
   reply.mutable_loss_bound()->set_index(local_.loss_bound.index);
   reply.mutable_loss_bound()->set_term(to_underlying(local_.loss_bound.term));
+  reply.mutable_tail_bound()->set_index(local_.tail_bound.index);
+  reply.mutable_tail_bound()->set_term(to_underlying(local_.tail_bound.term));
+  *reply.mutable_commit_evidence() = get_commit_evidence();
   reply.set_is_trusted_by_operator(disk_.is_trusted_by_operator);
   return reply;
 }
@@ -234,7 +238,18 @@ Tally Core::count_votes(Votes votes) const {
       vote.mutable_marker()->set_entry_term(to_underlying(local_.last_entry.term));
     }
   }
-  return replication::count_votes(members, get_name(), local_.last_entry, votes);
+  for (auto& [name, vote] : votes) {
+    const auto acknowledged = acknowledged_entries_.find(name);
+    if (acknowledged == acknowledged_entries_.end() ||
+        is_log_current({vote.last_index(), Term{vote.last_term()}}, acknowledged->second)) {
+      continue;
+    }
+    // The disk is old, and nothing bounds what its member has acknowledged since.
+    vote.mutable_loss_bound()->set_term(std::numeric_limits<std::uint64_t>::max());
+  }
+  const auto [index, term] = local_.last_entry;
+  return replication::count_votes(members, get_name(), {index, term, local_.last_entry_time},
+                                  votes);
 }
 
 void Core::check_campaign() {
@@ -255,6 +270,7 @@ void Core::check_campaign() {
   pre_vote_->tally = tally;
   if (tally.lost_index > 0) WAYBILL_PROBE(effects_, "marker_prevented_unanimous_election");
   if (!tally.lost_member_names.empty()) WAYBILL_PROBE(effects_, "lost_quorum_awaits_consent");
+  if (tally.lacks_witnessed_entry) WAYBILL_PROBE(effects_, "witnessed_entry_awaits_consent");
   if (tally.is_won && can_campaign()) become_candidate(needs_recovery_term(tally));
 }
 

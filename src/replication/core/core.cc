@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "base/bytes.h"
+#include "replication/core/commit_evidence.h"
 
 namespace waybill::replication {
 namespace {
@@ -79,7 +80,8 @@ Duration Core::draw_duration(Duration maximum) {
 Term Core::choose_recovery_term() {
   const Duration time = std::max<Duration>(local_.wall_time.time_since_epoch(),
                                            std::chrono::seconds(get_seconds(local_.hybrid_time)));
-  const std::uint64_t minimum_term = to_underlying(get_term()) + min_recovery_term_step;
+  const std::uint64_t minimum_term =
+      std::max(to_underlying(get_term()), commit_evidence_.term()) + min_recovery_term_step;
   return Term{std::max<std::uint64_t>(time / 1us, minimum_term) +
               random_() % min_recovery_term_step};
 }
@@ -133,6 +135,23 @@ void Core::learn_members(const ReplicaSet& members) {
   write_log(LogLevel::warning, "member_removed", "membership version {} does not list {}",
             members.version(), get_name());
   effects_.removal = members;
+}
+
+void Core::observe_commit_evidence(const CommitEvidence& evidence) {
+  merge_evidence(commit_evidence_, evidence);
+}
+
+// A follower that is behind knows more than its log holds.
+CommitEvidence Core::get_commit_evidence() const {
+  CommitEvidence evidence = commit_evidence_;
+  const Follower* follower = find_follower_role();
+  if (follower == nullptr || follower->ready_term == Term{}) return evidence;
+  CommitEvidence announced;
+  announced.set_set_id(local_.set_id);
+  announced.set_term(to_underlying(follower->ready_term));
+  announced.set_index(follower->primary_commit_index);
+  merge_evidence(evidence, announced);
+  return evidence;
 }
 
 void Core::select_members() {
@@ -208,6 +227,11 @@ void Core::observe_term(Term term) {
 }
 
 void Core::become_follower() {
+  if (const Primary* primary = find_primary_role()) {
+    for (const FollowerProgress& follower : primary->followers)
+      remember_acknowledgement(*primary, follower);
+  }
+  commit_evidence_ = get_commit_evidence();
   role_ = Follower();
   pre_vote_.reset();
   election_jitter_ = draw_duration(configuration_.election_timeout / 24);

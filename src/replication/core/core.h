@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 
@@ -54,6 +55,8 @@ class Core {
   // `members` is committed, and from outside this member's log. Until the log reaches its version,
   // it decides elections.
   void learn_members(const ReplicaSet& members);
+  // `evidence` is from the registry. A candidate that it shows to be outdated needs trust-disk.
+  void observe_commit_evidence(const CommitEvidence& evidence);
   // The first step of trust-disk. The new hard state must be durable before the second.
   void start_recovery_term() { observe_term(choose_recovery_term()); }
   void trust_disk();
@@ -154,6 +157,7 @@ class Core {
   Term choose_recovery_term();
   void set_hard_state(HardState hard_state);
   void select_members();
+  CommitEvidence get_commit_evidence() const;
   std::uint64_t get_known_epoch(const std::string& member_name) const;
   void observe_disk_epoch(std::uint64_t epoch);
   void end_recovery();
@@ -196,6 +200,7 @@ class Core {
   void record_stream_state(FollowerProgress& follower, const FollowerReport& report) const;
   void record_acknowledgements(Primary& primary, FollowerProgress& follower,
                                const FollowerReport& report);
+  void remember_acknowledgement(const Primary& primary, const FollowerProgress& follower);
   void advance_primary(Primary& primary);
   bool is_first_entry_witnessed(const Primary& primary) const;
   MonotonicTime get_quorum_deadline(const Primary& primary) const;
@@ -217,6 +222,9 @@ class Core {
   ReplicaSet members_;
   LogIndex membership_index_ = 0;
   LogIndex commit_index_ = 0;
+  CommitEvidence commit_evidence_;
+  // The last committed entry that each member acknowledged while this process was its primary.
+  std::map<std::string, EntryId> acknowledged_entries_;
   Role role_;
   RecentExtreme<std::greater<>> peak_stall_{Duration::zero()};
 

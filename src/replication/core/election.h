@@ -27,11 +27,20 @@ struct Tally {
   // If only they prevent a unanimous win: a quorum of voters whose disks are lost, and that may
   // have acknowledged entries that the candidate lacks.
   std::vector<std::string> lost_member_names;
+  // Those of them whose only sign of a loss is damage at the end of their logs.
+  std::vector<std::string> damaged_tail_member_names;
+  // A unanimous win is prevented, because a voter has CommitEvidence of an entry that the candidate
+  // lacks.
+  bool lacks_witnessed_entry = false;
+
+  bool awaits_consent() const {
+    return lost_index > 0 || !lost_member_names.empty() || lacks_witnessed_entry;
+  }
 };
 
 // members.id() is zero unless the candidate knows that the set has committed an entry.
-Tally count_votes(const ReplicaSet& members, const std::string& candidate_name, EntryId last_entry,
-                  const Votes& votes);
+Tally count_votes(const ReplicaSet& members, const std::string& candidate_name,
+                  const LogPosition& last_position, const Votes& votes);
 
 // True if a log that ends with `last_entry` holds every entry that one with `other_entry` may have
 // committed.

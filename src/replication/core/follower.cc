@@ -86,6 +86,7 @@ void Core::observe_notice(Follower& follower, const PrimaryNotice& notice) {
   pre_vote_.reset();
   follower.is_primary_alive = true;
   follower.is_primary_ready |= notice.is_ready();
+  if (notice.is_ready()) follower.ready_term = get_term();
   follower.contact_time = local_.now;
   follower.failure_count = 0;
   follower.round = std::max(follower.round, notice.round());

@@ -123,6 +123,7 @@ void Core::become_primary(const Votes& unanimous_votes, bool is_recovery, const 
   pre_vote_.reset();
   campaign_time_ = no_deadline;
   Primary& primary = role_.emplace<Primary>();
+  primary.term = get_term();
   primary.first_index = local_.last_entry.index + 1;
   primary.activity_time = primary.heartbeat_time = local_.now;
   append_membership(std::move(members));
@@ -215,6 +216,7 @@ FollowerProgress* Core::record_report(const FollowerReport& report) {
   FollowerProgress* follower = find_follower(*primary, report.member_name());
   if (follower == nullptr) return nullptr;
   if (std::exchange(follower->process_id, report.process_id()) != report.process_id()) {
+    remember_acknowledgement(*primary, *follower);
     follower->durable_index = follower->witnessed_index = 0;
   } else if (report.time_ns() < follower->report_time_ns) {
     return nullptr;
@@ -278,6 +280,11 @@ void Core::set_successor(std::string member_name) {
   primary.successor_name = std::move(member_name);
   primary.successor_loss_count = 0;
   primary.heartbeat_time = local_.now;
+}
+
+void Core::remember_acknowledgement(const Primary& primary, const FollowerProgress& follower) {
+  const LogIndex index = std::min(follower.durable_index, commit_index_);
+  if (index >= primary.first_index) acknowledged_entries_[follower.name] = {index, primary.term};
 }
 
 void Core::record_acknowledgements(Primary& primary, FollowerProgress& follower,

@@ -33,6 +33,8 @@ struct Follower {
   LogIndex matched_index = 0;
   LogIndex primary_commit_index = 0;
   bool is_primary_ready = false;
+  // The primary's term, from is_primary_ready on. The member's own rises before this role ends.
+  Term ready_term{};
   std::uint64_t round = 0;
   LogIndex witnessed_index = 0;
   Admission admission;
@@ -98,6 +100,7 @@ struct FollowerProgress {
 };
 
 struct Primary {
+  Term term{};
   LogIndex first_index = 0;
   // See ReplicaSet::retained_names.
   bool is_retained = false;

@@ -60,6 +60,7 @@ struct LocalState {
   HybridTime last_entry_time{};
   // See LossBound.
   EntryId loss_bound;
+  EntryId tail_bound;
   LogIndex durable_index = 0;
   LogIndex applied_index = 0;
   // Changes whenever pulled entries start to go to another log.

@@ -108,6 +108,12 @@ std::optional<LogIndex> peek_record_index(std::string_view bytes) {
   return load_little_endian<LogIndex>(bytes.data() + 16);
 }
 
+LogPosition peek_record_position(std::string_view bytes) {
+  return {load_little_endian<LogIndex>(bytes.data() + 16),
+          load_little_endian<Term>(bytes.data() + 24),
+          load_little_endian<HybridTime>(bytes.data() + 32)};
+}
+
 std::optional<HybridTime> peek_record_time(std::string_view bytes, LogIndex index) {
   if (peek_record_index(bytes) != index) return std::nullopt;
   return load_little_endian<HybridTime>(bytes.data() + 32);

@@ -78,6 +78,8 @@ std::string encode_record_slice(const Entry& entry, std::uint64_t salt, std::siz
 std::optional<HybridTime> peek_record_time(std::string_view bytes, LogIndex index);
 // The index in the record header at the start of `bytes`, which may be invalid.
 std::optional<LogIndex> peek_record_index(std::string_view bytes);
+// Requires record_header_bytes. The checksum is not verified.
+LogPosition peek_record_position(std::string_view bytes);
 
 // Iterates over the valid, consecutive records at the start of a byte range.
 class RecordReader {

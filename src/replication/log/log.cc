@@ -72,6 +72,7 @@ Log::Log(Runtime& runtime, const Options& options, std::shared_ptr<storage::Ball
       term_index_(std::move(recovered.term_index)),
       last_position_(recovered.last_position),
       last_discarded_entry_(recovered.last_discarded_entry),
+      last_tail_entry_(recovered.last_tail_entry),
       cache_(last_position_.index + 1),
       durable_index_(last_position_.index),
       sync_target_index_(durable_index_),

@@ -44,6 +44,8 @@ class Log {
   }
   // The last intact entry that damage had cut off when the log was opened. Zero if none.
   EntryId get_last_discarded_entry() const { return last_discarded_entry_; }
+  // See RecoveredLog::last_tail_entry.
+  EntryId get_last_tail_entry() const { return last_tail_entry_; }
   const EntryCache& get_cache() const { return cache_; }
   // How long ago the entry after `index` was appended, or a lower bound if it is no longer cached.
   // Zero if there is none.
@@ -129,6 +131,7 @@ class Log {
   TermIndex term_index_;
   LogPosition last_position_;
   EntryId last_discarded_entry_;
+  EntryId last_tail_entry_;
   EntryCache cache_;
   LogIndex durable_index_;
   LogIndex sync_target_index_;

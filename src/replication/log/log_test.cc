@@ -239,6 +239,26 @@ TEST_P(LogTest, LaterBatchesOfASegmentTellDamageFromATornWrite) {
   }
 }
 
+TEST_P(LogTest, AnyDamagedByteOfTheLastBatchLeavesItsLastEntryKnown) {
+  options_.min_segment_bytes = 32 * kibibyte;
+  ASSERT_TRUE(restart().ok());
+  append_entries(1, 3, 1);
+  wait_for_sync();
+  const auto image = get_disk().capture_image("/data");
+  ASSERT_TRUE(restart().ok());
+  EXPECT_EQ(log_->get_last_tail_entry().index, 0);
+  const std::size_t begin = segment_header_bytes + get_record_size(make_entry(1, 1));
+  const std::size_t end =
+      begin + get_record_size(make_entry(2, 1)) + get_record_size(make_entry(3, 1));
+  for (std::size_t offset = begin; offset < end; ++offset) {
+    get_disk().restore_image("/data", image);
+    get_disk().corrupt_byte("/data/log/00000000000000000001.segment", offset);
+    ASSERT_TRUE(restart().ok());
+    ASSERT_LT(log_->get_last_index(), 3) << "offset=" << offset;
+    ASSERT_EQ(log_->get_last_tail_entry(), (EntryId{3, Term{1}})) << "offset=" << offset;
+  }
+}
+
 TEST_P(LogTest, LogThatDoesNotContinueTheStoreIsDiscarded) {
   ASSERT_TRUE(restart().ok());
   append_entries(1, 20, 1);

@@ -5,8 +5,13 @@
 #include <ranges>
 #include <set>
 
+#include "base/hybrid_clock.h"
+
 namespace waybill::replication {
 namespace {
+
+// Far above Options::idle_entry_interval.
+constexpr std::uint32_t max_entry_gap_seconds = 3600;
 
 // Returns the last intact entry after the invalid record at `offset`, or zero if a torn write
 // explains those entries. Only a file's last batch can be torn, so it explains them unless they are
@@ -29,6 +34,43 @@ EntryId find_entry_beyond_damage(std::string_view file_bytes, std::uint64_t offs
   return has_two_batches ? last_entry : EntryId();
 }
 
+// Whether the invalid record at `offset` is a damaged or torn successor of `last_position`, and not
+// zeros or a record of a recycled file. One damaged field leaves the others recognizable.
+bool resembles_next_record(std::string_view file_bytes, std::uint64_t offset,
+                           const LogPosition& last_position) {
+  if (offset + record_header_bytes > file_bytes.size()) return false;
+  const LogPosition position = peek_record_position(file_bytes.substr(offset));
+  return position.index == last_position.index + 1 ||
+         (position.term == last_position.term && position.time > last_position.time &&
+          get_seconds(position.time) - get_seconds(last_position.time) < max_entry_gap_seconds);
+}
+
+// Returns the last entry of which the bytes from `offset` on show a trace, or zero if they show
+// none. `last_position` is the entry that ends at `offset`.
+EntryId find_damaged_tail(std::string_view file_bytes, std::uint64_t offset,
+                          LogPosition last_position, std::uint64_t salt) {
+  const LogIndex intact_index = last_position.index;
+  for (std::uint64_t start = offset + 1; start + record_header_bytes <= file_bytes.size();
+       ++start) {
+    const std::string_view bytes = file_bytes.substr(start);
+    const LogIndex index = *peek_record_index(bytes);
+    if (index <= last_position.index ||
+        index - last_position.index > (start - offset) / record_header_bytes + 1) {
+      continue;
+    }
+    RecordReader reader(bytes, start, salt, index);
+    while (const std::optional<Record> record = reader.read_record()) {
+      last_position = record->position;
+      start = offset = reader.get_end_offset();
+    }
+  }
+  if (resembles_next_record(file_bytes, offset, last_position) ||
+      resembles_next_record(file_bytes, align_to_block(offset), last_position)) {
+    ++last_position.index;
+  }
+  return last_position.index > intact_index ? to_entry_id(last_position) : EntryId();
+}
+
 // Adds the file's records to the last of `runs` if they continue it, and otherwise to a new run.
 Status scan_segment(FileSystem& file_system, const std::string& directory, Segment segment,
                     const Options& options, std::vector<RecoveredLog>& runs) {
@@ -47,6 +89,9 @@ Status scan_segment(FileSystem& file_system, const std::string& directory, Segme
     run.last_position = record->position;
   }
   run.last_discarded_entry = find_entry_beyond_damage(bytes, reader.get_end_offset(), segment);
+  const auto [last_index, last_term] = run.term_index.get_last_id();
+  run.last_tail_entry = find_damaged_tail(
+      bytes, reader.get_end_offset(), {last_index, last_term, run.last_position.time}, header.salt);
   segment.file_bytes = bytes.size();
   if (!segment.seek_points.empty()) run.segments.push_back(std::move(segment));
   return {};
@@ -114,8 +159,10 @@ RecoveredLog select_run(std::vector<RecoveredLog> runs, const LogPosition& ancho
   RecoveredLog selected{TermIndex(to_entry_id(anchor)), {}, anchor};
   std::uint64_t discarded_entry_count = 0;
   EntryId last_discarded_entry;
+  EntryId last_tail_entry;
   for (RecoveredLog& run : runs) {
     last_discarded_entry = get_later_entry(last_discarded_entry, run.last_discarded_entry);
+    last_tail_entry = get_later_entry(last_tail_entry, run.last_tail_entry);
     if (run.segments.empty()) continue;
     if (run.term_index.contains(to_entry_id(anchor))) {
       selected = std::move(run);
@@ -126,6 +173,7 @@ RecoveredLog select_run(std::vector<RecoveredLog> runs, const LogPosition& ancho
   }
   selected.discarded_entry_count = discarded_entry_count;
   selected.last_discarded_entry = last_discarded_entry;
+  selected.last_tail_entry = last_tail_entry;
   return selected;
 }
 

@@ -17,6 +17,9 @@ struct RecoveredLog {
   std::uint64_t discarded_entry_count = 0;
   // The last intact entry beyond damage, also within a segment. Zero if there is none.
   EntryId last_discarded_entry;
+  // The last entry of which there is a trace after the intact ones. A torn write may have left it,
+  // or damage to an acknowledged one. Zero if there is none.
+  EntryId last_tail_entry;
   // The earlier segments, of which only the headers have been read.
   std::deque<Segment> history;
 };

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 
+#include "replication/membership.h"
 #include "replication/range_replay.h"
 #include "storage/memory_engine.h"
 
@@ -191,7 +192,7 @@ std::string TestSet::wait_for_primary() {
 std::string TestSet::elect_with_consent() {
   const auto find_candidate = [this] {
     return std::ranges::find_if(members_, [](const auto& entry) {
-      return !entry.second->get_replica().get_status().lost_member_names().empty();
+      return awaits_consent(entry.second->get_replica().get_status());
     });
   };
   std::ignore = world_.run_until(

@@ -157,6 +157,10 @@ class Dispatcher {
     }
     if (!reply) reply = make_refusal(shard, /*outcome_unknown=*/kind == RequestKind::write);
     if (reply->ok()) context_.profile.record_reply(**reply);
+    if constexpr (std::is_same_v<Reply, messages::WriteReply>) {
+      if (reply->ok())
+        state.commit_time = std::max(state.commit_time, HybridTime{(*reply)->operation_time()});
+    }
     end_wait(shard, std::move(wait), reply->ok() ? nullptr : &reply->error());
     co_return *std::move(reply);
   }

@@ -4,6 +4,7 @@
 
 #include "messages/config_methods.h"
 #include "messages/shard_record.h"
+#include "replication/commit_evidence.pb.h"
 #include "replication/methods.h"
 
 namespace waybill::router {
@@ -85,6 +86,8 @@ void ShardDirectory::install_shards(const messages::ListShardsReply& reply) {
     ShardState& state = shards_.try_emplace(shard, runtime_, options_, record.name()).first->second;
     if (state.client != nullptr && state.serialized_set == serialized_set) continue;
     state.serialized_set = std::move(serialized_set);
+    if (state.client != nullptr && state.client->get_replica_set().id() != record.set_id())
+      state.commit_time = {};
     if (state.client != nullptr) replaced_clients_.push_back(std::move(state.client));
     state.client = std::make_unique<replication::ReplicaSetClient>(
         runtime_, rpc_client_, std::move(replica_set), options_.replica_set_client);
@@ -97,6 +100,18 @@ bool ShardDirectory::has_unaffected_traffic(std::optional<ShardId> shard) {
     return other_shard != shard && !state.health.is_failing(RequestKind::read) &&
            !state.health.is_failing(RequestKind::write);
   });
+}
+
+std::vector<std::string> ShardDirectory::list_commit_evidence() const {
+  std::vector<std::string> messages;
+  for (const auto& [shard, state] : shards_) {
+    replication::CommitEvidence evidence;
+    evidence.set_set_id(state.client->get_replica_set().id());
+    evidence.set_term(to_underlying(state.client->get_primary_term()));
+    evidence.set_time(to_underlying(state.commit_time));
+    messages.push_back(evidence.SerializeAsString());
+  }
+  return messages;
 }
 
 std::string ShardDirectory::get_shard_name(ShardId shard) const {

@@ -40,6 +40,9 @@ struct ShardState {
   // The member list from which `client` was created.
   std::string serialized_set;
   ShardHealth health;
+  // The highest WriteReply.operation_time of the set that `client` calls. A set that has lost
+  // entries must not elect a primary whose log ends earlier.
+  HybridTime commit_time{};
 };
 
 // The shards' names and clients. It loads all shards at once, so a running router can reach each of
@@ -79,6 +82,8 @@ class ShardDirectory {
   // False if refusing the commands for `shard`, or else those for the config service, would free
   // connections for no other shard.
   bool has_unaffected_traffic(std::optional<ShardId> shard);
+  // Returns a serialized replication::CommitEvidence for each shard.
+  std::vector<std::string> list_commit_evidence() const;
   // Returns the number as text if the shard is unknown.
   std::string get_shard_name(ShardId shard) const;
 

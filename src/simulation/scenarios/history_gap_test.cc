@@ -32,6 +32,7 @@ class HistoryGapScenario : public Scenario {
       if (!disks.empty()) members[index]->restore_disk(disks[index]);
       members[index]->start();
     }
+    if (!disks.empty()) elect_with_consent("shard0");
     wait_for_primary("shard0");
   }
 

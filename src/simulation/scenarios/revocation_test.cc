@@ -338,6 +338,7 @@ TEST_F(RevocationScenario, ShardOnOldDisksLogsTheUsersBeforeItServes) {
   ASSERT_EQ(run_as_administrator(drop_contractor), success);
   recorder_.add_lost_set("shard0", SetLoss::emptied);
   reboot_members("shard0", old_disks);
+  elect_with_consent("shard0");
   EXPECT_EQ(delete_key(*contractor_), exceeded_time_limit);
   loads.release();
   EXPECT_EQ(delete_key(*contractor_), unauthorized);

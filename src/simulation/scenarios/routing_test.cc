@@ -1,5 +1,7 @@
 // "Bug" numbers refer to the table in docs/guarantees.md.
 
+#include "messages/cluster_methods.h"
+#include "replication/methods.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace waybill::simulation {
@@ -27,9 +29,11 @@ TEST_F(ConfigOutageScenario, ReadsAndWritesContinueAcrossShardFailover) {
 TEST_F(ConfigOutageScenario, Bug14RestartedShardMeetsStaleRouter) {
   ASSERT_TRUE(run_task(move_range(moved_min, "shard2")).is_ok);
   const Operation write = save_event(0, moved_key);
-  // After a power loss the shard needs its list of members and a confirmation, but gets no repair.
+  // After a power loss the shard needs its registration and a confirmation, but gets no repair.
   const auto is_other_method = [](const Message& message) {
     return message.method_id != config_methods::list_shards.id &&
+           message.method_id != messages::cluster_methods::read_commit_evidence.id &&
+           message.method_id != replication::find_primary_method.id &&
            message.method_id != config_methods::confirm_shard.id;
   };
   std::vector<MessageRule*> rules;
@@ -41,6 +45,7 @@ TEST_F(ConfigOutageScenario, Bug14RestartedShardMeetsStaleRouter) {
     member->lose_power();
     member->start();
   }
+  wait_for_primary("shard0");
   EXPECT_EQ(run_task(read_key(connect_client(0), resident_key)).outcome, Outcome::completed);
   for (Process* member : cluster_.get_members("config")) member->kill();
   for (MessageRule* rule : rules) rule->release();

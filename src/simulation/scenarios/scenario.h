@@ -132,6 +132,8 @@ class Scenario : public testing::Test {
   }
 
   Process& wait_for_primary(const std::string& set_name, const Process* excluded = nullptr);
+  // Waits for a primary, and accepts the loss if the set asks for that.
+  void elect_with_consent(const std::string& set_name);
   // Returns the members other than the primary.
   std::vector<Process*> get_followers(const std::string& set_name);
   void transfer_leadership(Process& successor);

@@ -2,6 +2,7 @@
 
 #include <stdexcept>
 
+#include "replication/membership.h"
 #include "replication/methods.h"
 #include "simulation/cluster_parameters.h"
 #include "simulation/recovery_check.h"
@@ -206,6 +207,16 @@ Process& Scenario::wait_for_primary(const std::string& set_name, const Process* 
     return primary != nullptr && primary != excluded;
   });
   return *primary;
+}
+
+void Scenario::elect_with_consent(const std::string& set_name) {
+  wait_until(set_name + " has a primary", [&] {
+    for (Process* member : cluster_.get_members(set_name)) {
+      if (member->is_running() && replication::awaits_consent(member->get_status()))
+        member->trust_disk();
+    }
+    return cluster_.find_primary(set_name) != nullptr;
+  });
 }
 
 std::vector<Process*> Scenario::get_followers(const std::string& set_name) {

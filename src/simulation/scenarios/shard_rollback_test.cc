@@ -23,7 +23,7 @@ class ShardRollbackScenario : public Scenario {
       members[index]->restore_disk(disks[index]);
       members[index]->start();
     }
-    wait_for_primary(shard);
+    elect_with_consent(shard);
   }
 
   // Moves a range to shard2, and returns `shard` to the state in which it awaited the decision.
@@ -45,6 +45,26 @@ class ShardRollbackScenario : public Scenario {
     EXPECT_TRUE(run_task(move_range(moved_min, "shard0")).is_ok);
   }
 };
+
+TEST_F(ShardRollbackScenario, RouterKnowsOfAWriteThatTheDisksLack) {
+  world_.run_for(5s);
+  const std::vector<Disk> old_disks = capture_disks("shard0");
+  const Operation write = save_event(0, moved_key);
+  const std::vector<Process*> members = cluster_.get_members("shard0");
+  wait_for_convergence();
+  const Disk current_disk = members[0]->capture_disk();
+  for (std::size_t index = 0; index < members.size(); ++index) {
+    members[index]->lose_power();
+    members[index]->restore_disk(old_disks[index]);
+  }
+  for (Process* member : members) member->start();
+  world_.run_for(10s);
+  EXPECT_EQ(cluster_.find_primary("shard0"), nullptr);
+  members[0]->restore_disk(current_disk);
+  members[0]->start();
+  wait_for_primary("shard0");
+  EXPECT_EQ(count_applications(write), 1);
+}
 
 TEST_F(ShardRollbackScenario, FencedDonorGivesUpItsRange) {
   lose_decision("shard0");

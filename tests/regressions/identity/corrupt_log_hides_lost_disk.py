@@ -3,16 +3,17 @@ and the other finds one corrupt byte in its log.
 
 Expected: the set keeps the inserts or waits for accept-loss. In the control, both disks are empty.
 last-segment: the inserts are so few that no later segment follows the damage.
+last-batch: there is one insert, so the damage looks like a torn write. No other node knows of it.
 """
 
 import glob
 import sys
 
 from deployment import Deployment
-from harness import IS_CONTROL, run_case, wait_until
-from recovery_support import reboot_set, wait_for_replication
+from harness import IS_CONTROL, run_case
+from recovery_support import reboot_set, wait_for_consent_or_election, wait_for_replication
 
-INSERT_COUNT = 8 if "last-segment" in sys.argv else 200
+INSERT_COUNT = 1 if "last-batch" in sys.argv else 8 if "last-segment" in sys.argv else 200
 
 
 def corrupt_log(member):
@@ -32,6 +33,9 @@ def case():
         primary, follower, stale_member = deployment.wait_for_members("shard0")
         wait_for_replication(deployment, primary, stale_member)
         stale_member.stop()
+        # Only the damaged member is to know of the inserts.
+        for member in deployment.sets["config"]:
+            member.stop()
         for index in range(INSERT_COUNT):
             items.insert_one({"_id": f"lost-{index}"})
 
@@ -41,15 +45,11 @@ def case():
             elif member is not stale_member:
                 member.remove_data()
 
+        deployment.routers[0].stop()
         reboot_set(deployment, "shard0", damage_disk)
-
-        def get_outcome():
-            nodes = [deployment.get_status()[member.name] for member in deployment.sets["shard0"]]
-            if any("accept-loss" in node.get("waiting_for", "") for node in nodes):
-                return "waiting"
-            return any(node["state"] == "primary" for node in nodes) and "elected"
-
-        if wait_until(get_outcome, "an election or a request for consent") == "waiting":
+        for node in [*deployment.sets["config"], *deployment.routers]:
+            node.start()
+        if wait_for_consent_or_election(deployment, "shard0"):
             return None
         lost_count = INSERT_COUNT + 1 - items.count_documents({})
         print(*(line for line in follower.read_log().splitlines() if "corrupt" in line), sep="\n")

@@ -9,8 +9,8 @@ import glob
 import os
 
 from deployment import Deployment
-from harness import IS_CONTROL, run_case, wait_until
-from recovery_support import pause_when, wait_for_replication
+from harness import IS_CONTROL, run_case
+from recovery_support import pause_when, wait_for_consent_or_election, wait_for_replication
 
 INSERT_COUNT = 600
 
@@ -52,14 +52,7 @@ def case():
             )
             lose_disk(primary)
         primary.start()
-
-        def get_outcome():
-            nodes = [deployment.get_status()[member.name] for member in deployment.sets["shard0"]]
-            if any("accept-loss" in node.get("waiting_for", "") for node in nodes):
-                return "waiting"
-            return any(node["state"] == "primary" for node in nodes) and "elected"
-
-        if wait_until(get_outcome, "an election or a request for consent") == "waiting":
+        if wait_for_consent_or_election(deployment, "shard0"):
             return None
         lost_count = INSERT_COUNT + 1 - items.count_documents({})
         return lost_count and f"{lost_count} acknowledged inserts were lost without consent"

@@ -20,7 +20,7 @@ from bson import MinKey
 from deployment import Deployment
 from harness import BASE_PORT, IS_CONTROL, WAYBILL, run_case, wait_until
 from pymongo.errors import OperationFailure
-from recovery_support import lose_majority, reboot_set, restore_data, save_data
+from recovery_support import accept_lost_entries, lose_majority, reboot_set, restore_data, save_data
 
 HAS_OLD_DISKS = "old-disks" in sys.argv
 HAS_PREVIOUS_CONFIG = "previous-config" in sys.argv
@@ -68,6 +68,7 @@ def move_writes_and_recover(deployment, client):
         reboot_set(deployment, "shard0")
     elif HAS_OLD_DISKS:
         reboot_set(deployment, "shard0", restore_data)
+        accept_lost_entries(deployment, "shard0")
     else:
         lose_majority(deployment, survivor)
     deployment.wait_for_members("shard0")

@@ -1,0 +1,53 @@
+# Evidence of a loss from outside the disks
+
+## Problem
+
+Two cases let a set resume without acknowledged writes and without a question. Both were known from reading the code, and then shown on real processes.
+
+| Case | Lost |
+|---|---|
+| All members reboot, two on copies of their disks, and the third had been down | 20 of 20 inserts |
+| One member reboots empty, one with a corrupt byte in its last batch, and the third had been down | 1 of 1 |
+
+We had called both undecidable, because the three disks are those of a plain power cut. That is true of the disks only. The router that acknowledged the writes
+was still running in the first case, and the damaged record was still in the file in the second.
+
+## Who knows of a commit
+
+| Witness | Knows | Survives a power cut |
+|---|---|---|
+| A follower that is behind | The commit index in the last heartbeat | No |
+| A former primary | What each follower had acknowledged, and so that a disk is old | No |
+| A router | The time of each write that it acknowledged, and the term of the last primary | No |
+| The config service | The term and the applied time, polled and logged every 2 s | Yes |
+
+All of them are lower bounds, so they travel as one message, `CommitEvidence`, in every vote. Only an election by every member consults it; any other has a quorum
+of validated disks. A recovering shard member already had to ask the config service for its members before it votes, and now also asks for this.
+
+| Option | Outcome |
+|---|---|
+| Routers attach their bound to the questions for the primary | An idle router asks none, and the election takes 200 ms. |
+| A commit position in every reply frame | Exact, but costs bytes and time on every request. A write's reply already has its entry's time. |
+| The time alone | A paused former primary appends one entry when it resumes, which is later than the lost ones. Hence the term. |
+| The index alone | It falls after an accepted loss, so old evidence would stop the set for good. The term and the time rise. |
+| **The config primary asks all routers through the relay of `currentOp`** | Chosen. It costs nothing until a majority reboots. A router that has died in the last 12 s delays that recovery by 2 s. |
+| Log each write's position in the config service before acknowledging it | Closes the remaining case, but is a second replica set on every write, and ends service during a config outage. |
+
+The config service's poll is a status request, because a question for the primary ends a shard's idle state. It logs nothing while no bound rises, and the entry is no version of the catalog, which
+the shards would have to log in turn.
+
+## A damaged last batch
+
+A corrupt byte in the last batch and a torn write of that batch can leave identical files. A power cut can tear every member's last batch, so such a tail cannot count as
+a lost disk. It counts beside one member whose disk is known to be lost, and only if the winner lacks the last entry of which the tail has a trace. So one lost disk, a reboot of the
+majority and a torn write together now need `accept-loss`, although nothing is lost. We chose that over serving in both situations: an operator has just replaced a disk anyway. The simulator gives
+that consent, and its checkers verify that no write is missing.
+
+## What remains undecidable
+
+Let a shard acknowledge a write through router R at time t, with its third member absent. Let R lose its memory, and the whole shard its power, before the config service has logged a later bound. Let both
+other disks return as they were before t. Every disk and every process is then in a state that it would also have had if the power had failed just before t. In that history the set must resume by itself, and no
+algorithm that is a function of these states can refuse in one and serve in the other. Only the client knows. The same holds for a last batch that is erased without a trace.
+
+The window is 2 s while the config service has a primary that reaches the shard. An unreachable router is treated as a dead one, because routers are not registered and may be gone for good.
+The config service has no such witness of its own beyond its third member; each shard logs its catalog's version within 100 ms. `docs/guarantees.md` states this as an assumption.
