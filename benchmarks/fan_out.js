@@ -1,5 +1,6 @@
 #!/usr/bin/env node
-// Measures the CPU time per operation of the main job at the fan-out of 60 shards and 200 routers.
+// Measures the CPU time per operation of the main job at the fan-out of 60 shards and 200 routers, and
+// the highest rates that one shard, one key and a dense cluster serve within the latency targets.
 import os from 'node:os';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { parseArgs } from 'node:util';
@@ -18,8 +19,9 @@ import {
  * @typedef {object} Shape
  * @property {number} shards
  * @property {number} routers
- * @property {number} rate Operations per second.
- * @property {number} [pingRate] Further commands per second, which reach no shard.
+ * @property {number[]} rates Operations per second, tried in order until one overloads the cluster.
+ * @property {number} [commandRate] Pings, which reach no shard, raise the commands per second to this.
+ * @property {import('./measurement.js').BenchFlags} [traffic] Replaces the job's flags.
  * @property {string} [directory] Replaces $TMPDIR, where one disk cannot serve all members' logs.
  * @property {string} routerCpus
  * @property {string} memberCpus
@@ -27,23 +29,44 @@ import {
  * @property {string[]} parts Those whose rate and fan-out are as at the design peak.
  */
 
-const memberParts = ['Primaries', 'Followers', 'Other threads'];
+const memberParts = ['Primaries', 'Followers', 'I/O threads', 'Other threads'];
+const latencyTargetsMs = { 'Read p99 ms': 10, 'Write p99 ms': 25 };
+// No higher rate is tried after a latency of this many times its target.
+const overloadedLateness = 10;
+// The default of a member with 8 CPUs. `cluster start` would divide the host among all nodes.
+const ioThreadCount = 4;
+
+// All three members share 8 CPUs.
+const oneShard = {
+  ...{ shards: 1, routers: 200, commandRate: 250_000, parts: memberParts },
+  ...{ routerCpus: '0-15', memberCpus: '16-23', generatorCpus: '24-31' },
+};
 
 // The peak does not fit on one host, so each slice gives one role its real rate and fan-out. The other
 // role needs 1,000 requests/s per node to be paced, as it is at the peak.
 /** @type {Record<string, Shape>} */
 const shapes = {
   'router-slice': {
-    ...{ shards: 60, routers: 20, rate: 75_000, parts: ['Routers'], directory: '/dev/shm' },
+    ...{ shards: 60, routers: 20, rates: [75_000], parts: ['Routers'], directory: '/dev/shm' },
     ...{ routerCpus: '0-7', memberCpus: '8-27', generatorCpus: '28-31' },
   },
   'shard-slice': {
-    ...{ shards: 2, routers: 200, rate: 25_000, pingRate: 260_000, parts: memberParts },
+    ...{ shards: 2, routers: 200, rates: [25_000], commandRate: 285_000, parts: memberParts },
     ...{ routerCpus: '0-15', memberCpus: '16-21', generatorCpus: '22-31' },
   },
   fifth: {
-    ...{ shards: 12, routers: 40, rate: 150_000, parts: ['Routers', ...memberParts] },
+    ...{ shards: 12, routers: 40, rates: [150_000], parts: ['Routers', ...memberParts] },
     ...{ routerCpus: '0-11', memberCpus: '12-25', generatorCpus: '26-31' },
+  },
+  'one-shard': { ...oneShard, rates: [20, 30, 50, 75, 100, 125, 150].map((rate) => 1000 * rate) },
+  'hot-key': {
+    ...{ ...oneShard, rates: [25, 50, 75, 100, 150, 200].map((rate) => 1000 * rate) },
+    traffic: { mix: 'read=100', 'hot-key-share': 1, 'max-key-share': 1 },
+  },
+  'dense-quarter': {
+    ...{ shards: 3, routers: 6, rates: [93_750, 125_000, 156_250, 187_500] },
+    ...{ routerCpus: '0-7', memberCpus: '8-25', generatorCpus: '26-31' },
+    parts: ['Routers', ...memberParts],
   },
 };
 
@@ -56,8 +79,11 @@ const flags = /** @type {const} */ ({
   duration: { type: 'string', default: '20' },
   mix: { type: 'string', default: 'main' },
   'rate-factor': { type: 'string', default: '1' },
+  rates: { type: 'string' },
+  'no-pings': { type: 'boolean', default: false },
   secure: { type: 'boolean', default: false },
   set: { type: 'string', multiple: true },
+  variant: { type: 'string', multiple: true },
   help: { type: 'boolean', default: false },
 });
 const options = parseArgs({ options: flags }).values;
@@ -67,8 +93,12 @@ function printUsage() {
 
 Each round starts a new cluster of each of --binaries in each of --shapes (${Object.keys(shapes).join(', ')}),
 and runs the checked main job in an open loop while a range moves every 5 s. It requires 32 CPUs. The
-two slices add up to the cost at 60 shards and 200 routers. --rate-factor multiplies the job's rate, and
---set NAME=VALUE changes a setting. The exit code is 1 if an answer was wrong.
+two slices add up to the cost at 60 shards and 200 routers. The last three shapes raise the rate until
+it overloads the cluster, and report the last rate that met the latency targets.
+
+--rates replaces the shapes' rates, and --rate-factor multiplies them. --no-pings leaves routers with a
+low rate unpaced. --set NAME=VALUE changes a setting, and each --variant NAME=VALUE adds a run with that
+setting. The exit code is 1 if an answer was wrong.
 
 Defaults:`);
   for (const [name, flag] of Object.entries(flags)) {
@@ -82,11 +112,12 @@ Defaults:`);
  */
 function readCpuMsByPart(nodes) {
   /** @type {Record<string, number>} */
-  const cpuMs = { Routers: 0, Primaries: 0, Followers: 0, 'Other threads': 0 };
+  const cpuMs = Object.fromEntries(['Routers', ...memberParts].map((part) => [part, 0]));
   for (const { pid, role, state } of nodes) {
     for (const thread of readThreads([pid])) {
       const loopPart = state === 'primary' ? 'Primaries' : 'Followers';
-      const memberPart = thread.path.endsWith(`/${pid}`) ? loopPart : 'Other threads';
+      const threadPart = thread.name === 'io' ? 'I/O threads' : 'Other threads';
+      const memberPart = thread.path.endsWith(`/${pid}`) ? loopPart : threadPart;
       cpuMs[role === 'router' ? 'Routers' : memberPart] += thread.cpuMs;
     }
   }
@@ -94,39 +125,31 @@ function readCpuMsByPart(nodes) {
 }
 
 /**
- * @param {import('../tests/harness/cluster.js').Cluster} cluster
+ * @typedef {(flags: import('./measurement.js').BenchFlags) => ReturnType<typeof startBench>} JobStarter
+ * @param {JobStarter} startJob
+ * @param {import('../tests/harness/cluster.js').NodeStatus[]} nodes
  * @param {Shape} shape
- * @param {number} seed
+ * @param {number} rate
  * @returns {Promise<Record<string, number>>}
  */
-async function measureCluster(cluster, shape, seed) {
+async function measureRate(startJob, nodes, shape, rate) {
   const [warmup, duration] = [Number(options.warmup), Number(options.duration)];
-  /** @param {import('./measurement.js').BenchFlags} benchFlags */
-  const startJob = (benchFlags) =>
-    startBench(
-      { uri: cluster.uri, documents: options.documents, seed, threads: 4, ...benchFlags },
-      { cpus: shape.generatorCpus },
-    );
-  await getReport(startJob({ ranges: 80 * shape.shards, 'stop-balancer': true, duration: 0 }));
-  const nodes = await cluster.getNodes();
-  for (const { pid, role } of nodes) {
-    const cpus = role === 'router' ? shape.routerCpus : shape.memberCpus;
-    await runProcess('taskset', ['-acp', cpus, pid]);
-  }
-
-  const pings = shape.pingRate
-    ? startJob({
-        ...{ collection: 'pings', documents: 1, ranges: 0, mix: 'ping=100', threads: 6 },
-        ...{ rate: shape.pingRate, connections: 12 * shape.routers, duration: 3600 },
-      })
-    : undefined;
+  const pingRate = options['no-pings'] ? 0 : (shape.commandRate ?? 0) - rate;
+  const pings =
+    pingRate > 0
+      ? startJob({
+          ...{ collection: 'pings', documents: 1, ranges: 0, mix: 'ping=100', threads: 6 },
+          ...{ rate: pingRate, connections: 12 * shape.routers, duration: 3600 },
+        })
+      : undefined;
   try {
     await pings?.waitUntilRunning();
     const job = startJob({
       ...{ 'skip-load': true, warmup, duration, mix: options.mix, 'move-interval-ms': 5000 },
-      ...{ rate: shape.rate * Number(options['rate-factor']), connections: 4000 },
+      ...{ rate, connections: 4000, threads: rate > 75_000 ? 6 : 4 },
       // A key gets the same share of its shard's load as with a share of 0.0005 at 60 shards.
       'max-key-share': 0.03 / shape.shards,
+      ...shape.traffic,
     });
     await job.waitUntilRunning();
     await sleep(1000 * warmup);
@@ -160,6 +183,72 @@ async function measureCluster(cluster, shape, seed) {
   }
 }
 
+/**
+ * Returns the figures of the last rate that met the latency targets, or those of the only rate.
+ * @param {import('../tests/harness/cluster.js').Cluster} cluster
+ * @param {Shape} shape
+ * @param {number} seed
+ */
+async function measureCluster(cluster, shape, seed) {
+  /** @type {JobStarter} */
+  const startJob = (benchFlags) =>
+    startBench(
+      { uri: cluster.uri, documents: options.documents, seed, threads: 4, ...benchFlags },
+      { cpus: shape.generatorCpus },
+    );
+  await getReport(startJob({ ranges: 80 * shape.shards, 'stop-balancer': true, duration: 0 }));
+  const nodes = await cluster.getNodes();
+  for (const { pid, role } of nodes) {
+    const cpus = role === 'router' ? shape.routerCpus : shape.memberCpus;
+    await runProcess('taskset', ['-acp', cpus, pid]);
+  }
+
+  const rates = options.rates?.split(',').map(Number) ?? shape.rates;
+  /** @type {Record<string, number> | undefined} */
+  let result;
+  for (const rate of rates.map((each) => each * Number(options['rate-factor']))) {
+    const figures = await measureRate(startJob, nodes, shape, rate);
+    if (rates.length === 1) return figures;
+    console.error(
+      `  ${rate}/s:`,
+      Object.values(figures)
+        .map((figure) => figure.toFixed(1))
+        .join(' '),
+    );
+    const lateness = Math.max(
+      ...Object.entries(latencyTargetsMs).map(([name, ms]) => figures[name] / ms || 0),
+    );
+    if (lateness <= 1 && figures.Errors === 0) result = figures;
+    if (lateness > overloadedLateness) break;
+  }
+  return result ?? { 'Operations/s': 0 };
+}
+
+/**
+ * Returns the settings of each run of `binary`, by the run's name.
+ * @param {string} binary
+ * @param {Shape} shape
+ */
+async function listVariants(binary, { shards }) {
+  const settingList = await runProcess(binary, ['settings']);
+  const settings = {
+    cache_bytes: shards > 12 ? '128MiB' : '1GiB',
+    log_window_bytes: shards > 12 ? '32MiB' : '128MiB',
+    ...(settingList.includes('io_thread_count') && { io_thread_count: ioThreadCount }),
+    ...parseSettings(options.set ?? []),
+  };
+  const variants = (options.variant ?? []).filter((each) =>
+    settingList.includes(each.split('=')[0]),
+  );
+  return [
+    { name: binary, settings },
+    ...variants.map((each) => ({
+      name: `${binary} ${each}`,
+      settings: { ...settings, ...parseSettings([each]) },
+    })),
+  ];
+}
+
 async function measureShapes() {
   const shapeNames = options.shapes.split(',');
   if (!shapeNames.every((name) => name in shapes)) {
@@ -169,22 +258,22 @@ async function measureShapes() {
   const defaultDirectory = os.tmpdir();
   for (let round = 0; round < Number(options.rounds); round++) {
     for (const name of shapeNames) {
+      const shape = shapes[name];
+      const { shards, routers, directory } = shape;
+      process.env.TMPDIR = directory ?? defaultDirectory;
       for (const binary of options.binaries.split(',')) {
-        const { shards, routers, directory } = shapes[name];
-        process.env.TMPDIR = directory ?? defaultDirectory;
-        const settings = {
-          cache_bytes: shards > 12 ? '128MiB' : '1GiB',
-          log_window_bytes: shards > 12 ? '32MiB' : '128MiB',
-          ...parseSettings(options.set ?? []),
-        };
-        const cluster = await startCluster({
-          ...{ binary, shards, routers, settings, isSecure: options.secure },
-        });
-        try {
-          const figures = await measureCluster(cluster, shapes[name], round + 1);
-          table.addFigures(`${name} of ${binary}`, figures);
-        } finally {
-          await cluster.destroy();
+        for (const { name: variantName, settings } of await listVariants(binary, shape)) {
+          const cluster = await startCluster({
+            ...{ binary, shards, routers, settings, isSecure: options.secure },
+          });
+          try {
+            table.addFigures(
+              `${name} of ${variantName}`,
+              await measureCluster(cluster, shape, round + 1),
+            );
+          } finally {
+            await cluster.destroy();
+          }
         }
       }
     }
