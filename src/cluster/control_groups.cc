@@ -10,6 +10,18 @@
 namespace waybill::cluster {
 namespace {
 
+// Version 2 has both numbers in one file. Without a quota, it holds "max", and version 1's holds
+// -1.
+std::uint64_t read_cpu_count(const std::string& directory) {
+  std::int64_t quota = 0;
+  std::int64_t period = 0;
+  if (!(std::ifstream(directory + "/cpu.max") >> quota >> period)) {
+    std::ifstream(directory + "/cpu.cfs_quota_us") >> quota;
+    std::ifstream(directory + "/cpu.cfs_period_us") >> period;
+  }
+  return quota > 0 && period > 0 ? quota / period : UINT64_MAX;
+}
+
 // A file that the group's version or controller lacks, or that holds "max", sets no limit.
 void apply_group(const std::string& directory, GroupLimits& limits) {
   const std::string statistics = directory + "/memory.stat";
@@ -23,6 +35,7 @@ void apply_group(const std::string& directory, GroupLimits& limits) {
     limits.free_memory_bytes =
         std::min(limits.free_memory_bytes, *bytes - std::min(*bytes, used_bytes));
   }
+  limits.cpu_count = std::min(limits.cpu_count, read_cpu_count(directory));
   if (const std::optional<std::uint64_t> count = read_number(directory + "/pids.max")) {
     const std::uint64_t used_count = read_number(directory + "/pids.current").value_or(0);
     limits.free_thread_count =

@@ -13,6 +13,8 @@ std::optional<std::uint64_t> read_number(const std::string& path, std::string_vi
 // The tightest limits of this process's control groups (v1 and v2) and their ancestors.
 struct GroupLimits {
   std::uint64_t memory_bytes = UINT64_MAX;
+  // The quota of CPU time, in whole CPUs.
+  std::uint64_t cpu_count = UINT64_MAX;
   // The limits less what the groups use. Page cache counts as free.
   std::uint64_t free_memory_bytes = UINT64_MAX;
   std::uint64_t free_thread_count = UINT64_MAX;

@@ -40,6 +40,18 @@ TEST_F(ControlGroupsTest, TakesTheTightestAncestorInVersion2) {
   EXPECT_EQ(limits.free_thread_count, 70);
 }
 
+TEST_F(ControlGroupsTest, ReadsTheCpuQuotaOfBothVersions) {
+  write_file("/proc/self/cgroup", "2:cpu:/member\n0::/member\n");
+  write_file("/sys/fs/cgroup/member/cpu.max", "max 100000\n");
+  write_file("/sys/fs/cgroup/cpu/member/cpu.cfs_quota_us", "-1\n");
+  write_file("/sys/fs/cgroup/cpu/member/cpu.cfs_period_us", "100000\n");
+  EXPECT_EQ(read_group_limits(root).cpu_count, UINT64_MAX);
+  write_file("/sys/fs/cgroup/member/cpu.max", "850000 100000\n");
+  EXPECT_EQ(read_group_limits(root).cpu_count, 8);
+  write_file("/sys/fs/cgroup/cpu/member/cpu.cfs_quota_us", "300000\n");
+  EXPECT_EQ(read_group_limits(root).cpu_count, 3);
+}
+
 TEST_F(ControlGroupsTest, ReadsAContainersOwnMountInVersion1) {
   write_file("/proc/self/cgroup", "8:pids:/docker/a\n4:memory:/docker/a\n0::/\n");
   write_file("/sys/fs/cgroup/memory/memory.limit_in_bytes", "4000\n");

@@ -1,5 +1,6 @@
 #include "cluster/host_limits.h"
 
+#include <sched.h>
 #include <sys/resource.h>
 #include <sys/sysinfo.h>
 #include <unistd.h>
@@ -26,6 +27,11 @@ constexpr std::uint64_t min_cache_bytes = 4 * mebibyte;
 // Beside the caches, for large documents and index builds.
 constexpr std::uint64_t transient_memory_bytes = 512 * mebibyte;
 
+// The state loop needs one CPU, and the log and compactions another.
+constexpr std::uint64_t min_io_cpu_count = 3;
+// They serve more requests than a state loop can. See journal/io_threads.md.
+constexpr std::uint64_t max_io_thread_count = 6;
+
 std::uint64_t subtract_usage(std::optional<std::uint64_t> limit,
                              std::optional<std::uint64_t> usage) {
   return limit ? *limit - std::min(*limit, usage.value_or(0)) : unlimited;
@@ -35,6 +41,14 @@ std::uint64_t get_memory_bytes() {
   static const std::uint64_t memory_bytes =
       std::min(std::uint64_t(get_phys_pages()) * getpagesize(), read_group_limits().memory_bytes);
   return memory_bytes;
+}
+
+std::uint64_t count_usable_cpus() {
+  cpu_set_t cpus;
+  // The call fails only on a host with more CPUs than the set holds.
+  const int cpu_count =
+      sched_getaffinity(0, sizeof(cpus), &cpus) == 0 ? CPU_COUNT(&cpus) : CPU_SETSIZE;
+  return std::min<std::uint64_t>(cpu_count, read_group_limits().cpu_count);
 }
 
 std::uint64_t get_system_thread_count() {
@@ -60,6 +74,7 @@ node::Settings make_default_settings(node::Role role) {
                                      ? choose_dedicated_cache_bytes(get_memory_bytes())
                                      : choose_cache_bytes(16);
   settings.replication.log_window_bytes = 0;
+  settings.io.thread_count = choose_io_thread_count(1);
   return settings;
 }
 
@@ -67,6 +82,12 @@ std::uint64_t choose_dedicated_cache_bytes(std::uint64_t memory_bytes) {
   const std::uint64_t spare_bytes = memory_bytes - std::min(memory_bytes, transient_memory_bytes);
   const std::uint64_t cache_bytes = std::max(spare_bytes / 4 * 3, memory_bytes / 4);
   return std::max(cache_bytes / mebibyte * mebibyte, min_cache_bytes);
+}
+
+std::uint32_t choose_io_thread_count(std::size_t node_count) {
+  static const std::uint64_t usable_cpu_count = count_usable_cpus();
+  const std::uint64_t cpu_count = usable_cpu_count / node_count;
+  return cpu_count < min_io_cpu_count ? 0 : std::min(cpu_count / 2, max_io_thread_count);
 }
 
 Result<std::uint64_t> choose_log_window_bytes(const std::string& data_directory) {

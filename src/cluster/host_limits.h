@@ -20,6 +20,9 @@ std::uint64_t choose_dedicated_cache_bytes(std::uint64_t memory_bytes);
 // members. The rest is left to the page cache and to other programs.
 std::uint64_t choose_cache_bytes(std::size_t member_count);
 
+// Returns io_thread_count for one of `node_count` nodes that share this process's CPUs.
+std::uint32_t choose_io_thread_count(std::size_t node_count);
+
 // Returns a tenth of the file system that holds `data_directory`, or that will once it is created.
 Result<std::uint64_t> choose_log_window_bytes(const std::string& data_directory);
 

@@ -247,6 +247,7 @@ std::string format_node_settings(const Layout& layout, const NodeLayout& node) {
   if (node.role == Role::shard) {
     table.insert("shard", node.set_name);
     table.insert("members", format_members(layout, node.set_name, node));
+    table.insert("io_thread_count", std::int64_t(choose_io_thread_count(layout.nodes.size())));
   }
   return "# Generated from ../cluster.toml at each start.\n" + format_toml(table);
 }

@@ -12,6 +12,7 @@
 #include "replication/log/log_check.h"
 #include "replication/replica.h"
 #include "router/router.h"
+#include "rpc/server_connection.h"
 #include "shard/shard_server.h"
 
 namespace waybill::node {
@@ -61,6 +62,8 @@ Status Node::start_router() {
 Status Node::start_member(storage::EngineFactory engine_factory) {
   // The port is claimed first, so that a second process of this member changes no file.
   server_ = std::make_unique<rpc::Server>(runtime_, identity_);
+  if (settings_.role == Role::shard)
+    server_->get_connection_group().configure_io_threads(settings_.io);
   RETURN_IF_ERROR(server_->listen(settings_.listen_address));
   ASSIGN_OR_RETURN(directory_cluster_, claim_data_directory(runtime_.get_file_system(),
                                                             settings_.data_directory, identity_));

@@ -37,6 +37,14 @@ std::vector<Setting> list_process_settings(Settings& settings) {
        "A member reads and verifies all of its stored data once in this time", 1},
       {"read_thread_count", &settings.read_thread_count,
        "Most reads that wait for the disk at once", 1, 256},
+      {"io_thread_count", &settings.io.thread_count,
+       "Most threads that serve routers' connections for a shard member; 0 serves them on its "
+       "event loop; by default half of its CPUs, at most 6, and 0 with fewer than 3",
+       0, 64},
+      {"io_thread_busy_percent", &settings.io.busy_percent,
+       "A member uses those threads once its event loop is this busy; 0 always uses them", 0, 100},
+      {"shuffle_io_connections", &settings.io.shuffles_connections,
+       "Move connections among those threads at random; only for tests"},
   };
 }
 

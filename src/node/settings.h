@@ -10,6 +10,7 @@
 #include "config/options.h"
 #include "replication/options.h"
 #include "router/options.h"
+#include "rpc/io/io_options.h"
 #include "rpc/method.h"
 #include "shard/options.h"
 #include "storage/options.h"
@@ -61,6 +62,8 @@ struct Settings {
   // When the first of the loaded certificates expires. Absent without credentials.
   std::optional<WallTime> certificate_expiry;
 
+  // Of a shard member.
+  rpc::IoOptions io;
   storage::Options storage;
   // Node sets initial_set, directory and marker_path, and passes the result to its role.
   replication::Options replication;

@@ -22,6 +22,11 @@ Error reject_frame(const Frame& frame) {
 
 }  // namespace
 
+void ConnectionGroup::configure_io_threads(const IoOptions& options) {
+  CHECK(connections.empty());
+  if (options.thread_count > 0) io_threads = std::make_unique<IoThreadPool>(runtime, options);
+}
+
 Duration ConnectionGroup::measure_reply_delay() const {
   const MonotonicTime now = runtime.get_monotonic_time();
   Duration max_delay{};
@@ -69,7 +74,7 @@ ServerConnection::ServerConnection(ConnectionGroup& group, Dispatcher& dispatche
     : group_(group),
       runtime_(group.runtime),
       dispatcher_(dispatcher),
-      stream_(std::move(stream)),
+      stream_(runtime_, std::move(stream), [this] { handle_replacement(); }),
       writer_(*stream_) {
   stream_->set_handler(*this);
   group_.connections.push_back(*this);
@@ -143,7 +148,10 @@ void ServerConnection::receive_request(const Frame& frame, AssembledFrame* assem
   if (frame.header.work_class == WorkClass::point) {
     runtime_.get_pacer().record_request(frame.header.allowed_delay);
   }
-  dispatcher_.receive_request(frame, assembled, get_recent_time());
+  // Only routers take part in admission control, so members' connections never move.
+  if (group_.io_threads && frame.header.admission.percent > 0)
+    group_.io_threads->record_request(stream_);
+  dispatcher_.receive_request(frame, assembled, stream_.get_input_time());
 }
 
 Status ServerConnection::handle_hello(const Frame& frame) {
@@ -245,11 +253,17 @@ std::size_t ServerConnection::handle_data(std::string_view data) {
     return 0;
   }
   if (hello_ && hello_->offering_peer) {
-    group_.reverse_streams.add_stream(*hello_->offering_peer, std::move(stream_));
+    group_.reverse_streams.add_stream(*hello_->offering_peer, stream_.release());
     dispatcher_.handle_close();
     return data.size();
   }
   return *consumed_bytes;
+}
+
+void ServerConnection::handle_replacement() {
+  stream_->set_handler(*this);
+  writer_.set_stream(*stream_);
+  if (stream_->get_unsent_bytes() == 0) handle_drain();
 }
 
 void ServerConnection::handle_drain() {

@@ -10,6 +10,7 @@
 
 #include "rpc/fragments.h"
 #include "rpc/handshake.h"
+#include "rpc/io/io_thread_pool.h"
 #include "rpc/reverse_streams.h"
 #include "runtime/runtime.h"
 
@@ -25,6 +26,9 @@ struct ConnectionGroup {
   ConnectionGroup(Runtime& node_runtime, const Identity& node_identity)
       : runtime(node_runtime), identity(node_identity) {}
 
+  // Call it before the server listens.
+  void configure_io_threads(const IoOptions& options);
+
   Duration measure_reply_delay() const;
   std::size_t count_unsent_maintenance_bytes(MonotonicTime since) const;
   std::set<std::string> list_outdated_callers(MonotonicTime since) const;
@@ -38,10 +42,13 @@ struct ConnectionGroup {
   // When a fragment last arrived.
   MonotonicTime fragment_time = MonotonicTime::min();
   IntrusiveList<ServerConnection> connections;
+  // Null if all connections stay on the state loop.
+  std::unique_ptr<IoThreadPool> io_threads;
 };
 
 // The server's end of one connection: its handshake, framing, fragments, flow control and pings.
-// It passes each request to its Dispatcher at most once.
+// It passes each request to its Dispatcher at most once. All of that runs on the state loop, even
+// while an I/O thread has the socket.
 class ServerConnection final : StreamHandler, public ListHook<> {
  public:
   // Queues and runs the requests of one connection. Only handle_close may destroy the connection.
@@ -90,6 +97,7 @@ class ServerConnection final : StreamHandler, public ListHook<> {
   void handle_drain() override;
   void handle_close(const Error& /*error*/) override { dispatcher_.handle_close(); }
 
+  void handle_replacement();
   // Returns the number of bytes consumed.
   Result<std::size_t> handle_frames(std::string_view data);
   Status handle_frame(const Frame& frame);
@@ -105,7 +113,7 @@ class ServerConnection final : StreamHandler, public ListHook<> {
   ConnectionGroup& group_;
   Runtime& runtime_;
   Dispatcher& dispatcher_;
-  std::unique_ptr<Stream> stream_;
+  MovableStream stream_;
   std::optional<AcceptedHello> hello_;
   MonotonicTime input_time_;
   // Requests that are queued or running.

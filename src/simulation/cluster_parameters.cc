@@ -125,6 +125,9 @@ ClusterOptions draw_cluster_options(ParameterSource& source) {
   draw_shard_options(source, options.settings);
   draw_config_options(source, options.settings);
   draw_router_options(source, options.settings);
+  options.settings.io = {.thread_count = source.draw_switch("io_threads", 0.5) ? 2U : 0U,
+                         .busy_percent = 0,
+                         .shuffles_connections = source.draw_switch("shuffled_connections", 0.5)};
   if (source.draw_switch("upgraded_cluster", 0.25))
     options.initial_cluster_version = ClusterVersion::release_0_2;
   return options;

@@ -1,0 +1,57 @@
+#include "rpc/io/thread_count_controller.h"
+
+#include <algorithm>
+
+namespace waybill::rpc {
+namespace {
+
+// Below this many requests per second, a busy loop spends little of its time on sockets. A lone
+// client stays below it.
+constexpr double min_request_rate = 10'000;
+// Of busy_rate_.
+constexpr double return_rate_share = 0.75;
+// A thread's share of a CPU above which there are too few, and below which there are enough.
+constexpr double max_thread_share = 0.7;
+constexpr double target_thread_share = 0.5;
+// Consecutive windows before threads are used, before they no longer are, and before one fewer is.
+constexpr int start_window_count = 2;
+constexpr int stop_window_count = 10;
+constexpr int shrink_window_count = 3;
+
+}  // namespace
+
+void ThreadCountController::observe_load(const Load& load) {
+  if (busy_share_ == 0) return;
+  const double seconds = to_seconds(load.elapsed);
+  const double rate = double(load.request_count) / seconds;
+  const double loop_share = to_seconds(load.loop_time) / seconds;
+  const double thread_share = to_seconds(load.thread_time) / seconds;
+  const bool is_busy = loop_share + thread_share >= busy_share_ && rate >= min_request_rate;
+  if (count_ == 0) {
+    busy_rate_ = busy_window_count_ == 0 ? rate : std::min(busy_rate_, rate);
+    busy_window_count_ = is_busy ? busy_window_count_ + 1 : 0;
+    // The loop may be far behind, and its load does not show how far.
+    if (busy_window_count_ == start_window_count) set_count(max_count_);
+    return;
+  }
+  // With threads the same requests cost more, so is_busy alone would keep them after a peak.
+  const bool is_idle = !is_busy || rate < return_rate_share * busy_rate_;
+  idle_window_count_ = is_idle ? idle_window_count_ + 1 : 0;
+  const bool has_surplus = thread_share < target_thread_share * double(count_ - 1);
+  surplus_window_count_ = has_surplus ? surplus_window_count_ + 1 : 0;
+  if (idle_window_count_ == stop_window_count) {
+    set_count(0);
+  } else if (thread_share > max_thread_share * double(count_)) {
+    set_count(std::min(max_count_, 2 * count_));
+  } else if (surplus_window_count_ == shrink_window_count) {
+    set_count(count_ - 1);
+  }
+}
+
+void ThreadCountController::set_count(std::size_t count) {
+  if (count == 0) idle_window_count_ = 0;
+  count_ = count;
+  busy_window_count_ = surplus_window_count_ = 0;
+}
+
+}  // namespace waybill::rpc

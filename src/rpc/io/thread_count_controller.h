@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace waybill::rpc {
+
+// Decides how many I/O threads serve the routers' connections. A thread adds two hand-overs to each
+// request, which cost CPU time and latency, so the count is zero while the state loop keeps up by
+// itself. It does no I/O. See journal/io_threads.md.
+class ThreadCountController {
+ public:
+  // The measurements of one window.
+  struct Load {
+    Duration elapsed;
+    std::uint64_t request_count;
+    // The state loop's CPU time, without its bulk and maintenance work, which only fills the rest.
+    Duration loop_time;
+    // The CPU time of all I/O threads together.
+    Duration thread_time;
+  };
+
+  // Threads are used once the loop is busy for `busy_percent` of the time. Zero always uses all.
+  ThreadCountController(std::size_t max_count, std::uint32_t busy_percent)
+      : max_count_(max_count),
+        busy_share_(busy_percent / 100.0),
+        count_(busy_percent == 0 ? max_count : 0) {}
+
+  void observe_load(const Load& load);
+  std::size_t get_count() const { return count_; }
+
+ private:
+  void set_count(std::size_t count);
+
+  std::size_t max_count_;
+  double busy_share_;
+  std::size_t count_;
+  // Consecutive windows in which the loop needed threads, no thread was needed, and one thread
+  // fewer would have sufficed.
+  int busy_window_count_ = 0;
+  int idle_window_count_ = 0;
+  int surplus_window_count_ = 0;
+  // Requests per second that made the loop busy without threads.
+  double busy_rate_ = 0;
+};
+
+}  // namespace waybill::rpc

@@ -1,0 +1,53 @@
+#include "rpc/io/thread_count_controller.h"
+
+#include <gtest/gtest.h>
+
+namespace waybill::rpc {
+namespace {
+
+class ThreadCountControllerTest : public testing::Test {
+ protected:
+  // Returns the count after `window_count` windows. The percentages are of one CPU.
+  std::size_t run_windows(int window_count, int rate, int loop_percent, int thread_percent = 0) {
+    for (int index = 0; index < window_count; ++index) {
+      controller.observe_load({100ms, rate / 10U, 1ms * loop_percent, 1ms * thread_percent});
+    }
+    return controller.get_count();
+  }
+
+  ThreadCountController controller{4, 70};
+};
+
+TEST_F(ThreadCountControllerTest, UsesNoThreadWhileTheLoopKeepsUp) {
+  EXPECT_EQ(run_windows(100, 12'500, 55), 0);
+  // One burst, and then a lone client with expensive requests.
+  EXPECT_EQ(run_windows(1, 30'000, 100), 0);
+  EXPECT_EQ(run_windows(100, 2'000, 100), 0);
+}
+
+TEST_F(ThreadCountControllerTest, FollowsTheThreadsLoad) {
+  EXPECT_EQ(run_windows(2, 30'000, 95), 4);
+  EXPECT_EQ(run_windows(100, 150'000, 90, 260), 4);
+  EXPECT_EQ(run_windows(100, 50'000, 50, 90), 2);
+  EXPECT_EQ(run_windows(100, 30'000, 40, 45), 1);
+  EXPECT_EQ(run_windows(2, 90'000, 70, 150), 4);
+}
+
+TEST_F(ThreadCountControllerTest, ReturnsToTheLoopAfterAPeakAlthoughThreadsCostMore) {
+  EXPECT_EQ(run_windows(2, 25'000, 90), 4);
+  EXPECT_GT(run_windows(9, 12'500, 35, 45), 0);
+  EXPECT_EQ(run_windows(1, 12'500, 35, 45), 0);
+}
+
+TEST_F(ThreadCountControllerTest, KeepsAThreadAtTheRateThatMadeTheLoopBusy) {
+  EXPECT_EQ(run_windows(2, 22'000, 72), 4);
+  for (int index = 0; index < 100; ++index) ASSERT_GT(run_windows(1, 21'000, 35, 45), 0);
+}
+
+TEST_F(ThreadCountControllerTest, ZeroPercentAlwaysUsesAllThreads) {
+  controller = {3, 0};
+  EXPECT_EQ(run_windows(100, 0, 0), 3);
+}
+
+}  // namespace
+}  // namespace waybill::rpc
