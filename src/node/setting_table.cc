@@ -39,7 +39,7 @@ std::vector<Setting> list_process_settings(Settings& settings) {
        "Most reads that wait for the disk at once", 1, 256},
       {"io_thread_count", &settings.io.thread_count,
        "Most threads that serve routers' connections for a shard member; 0 serves them on its "
-       "event loop; by default half of its CPUs, at most 6, and 0 with fewer than 3",
+       "event loop",
        0, 64},
       {"io_thread_busy_percent", &settings.io.busy_percent,
        "A member uses those threads once its event loop is this busy; 0 always uses them", 0, 100},
