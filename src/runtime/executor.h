@@ -95,18 +95,19 @@ class FunctionJob final : public BackgroundJob {
 template <typename Function>
 class [[nodiscard]] BackgroundAwaiter {
  public:
-  BackgroundAwaiter(Runtime& runtime, ThreadPool pool, Function function)
+  BackgroundAwaiter(Runtime& runtime, Executor& executor, ThreadPool pool, Function function)
       : runtime_(runtime),
+        executor_(executor),
         job_(std::make_unique<FunctionJob<Function>>(pool, std::move(function))) {}
   ~BackgroundAwaiter() {
-    if (is_pending_) runtime_.get_executor().detach_job(std::move(job_));
+    if (is_pending_) executor_.detach_job(std::move(job_));
   }
 
   bool await_ready() const noexcept { return false; }
   void await_suspend(std::coroutine_handle<> handle) {
     runtime_.get_scheduler().suspend_task(job_->waiter, handle);
     is_pending_ = true;
-    runtime_.get_executor().submit_job(*job_);
+    executor_.submit_job(*job_);
   }
   FunctionJob<Function>::Value await_resume() {
     is_pending_ = false;
@@ -115,6 +116,7 @@ class [[nodiscard]] BackgroundAwaiter {
 
  private:
   Runtime& runtime_;
+  Executor& executor_;
   std::unique_ptr<FunctionJob<Function>> job_;
   bool is_pending_ = false;
 };
@@ -131,7 +133,14 @@ class [[nodiscard]] BackgroundAwaiter {
 template <typename Function>
 BackgroundAwaiter<Function> run_in_background(Runtime& runtime, ThreadPool pool,
                                               Function function) {
-  return {runtime, pool, std::move(function)};
+  return {runtime, runtime.get_executor(), pool, std::move(function)};
+}
+
+// The same on an executor that has no pools, such as an I/O thread.
+template <typename Function>
+BackgroundAwaiter<Function> run_in_background(Runtime& runtime, Executor& executor,
+                                              Function function) {
+  return {runtime, executor, ThreadPool::compute, std::move(function)};
 }
 
 // Destroys `value` on a background thread, because freeing it would take longer than a quantum.

@@ -106,10 +106,26 @@ IoThread::IoThread(Runtime& runtime, std::unique_ptr<Reactor> reactor)
           runtime, [this] { flush_streams(); },
           [this](StreamBatch batch) {
             reactor_->post_to_reactor(
-                [&host = host_, output = std::move(batch)] { host->write_output(output); });
+                [&host = host_, output = std::move(batch)] { host->handle_batch(output); });
           }) {
   reactor_->post_to_reactor(
       [this] { host_.emplace(*reactor_, static_cast<SocketHost::Owner&>(*this)); });
+}
+
+IoThread::~IoThread() {
+  reactor_->stop();
+  jobs_.clear_and_dispose(std::default_delete<BackgroundJob>());
+}
+
+void IoThread::submit_job(BackgroundJob& job) {
+  jobs_.push_back(job);
+  ++job_count_;
+  sender_.get_batch().jobs.push_back(&job);
+  sender_.request_flush();
+}
+
+void IoThread::detach_job(std::unique_ptr<BackgroundJob> job) {
+  if (job->is_linked()) job.release()->is_detached = true;
 }
 
 void IoThread::set_pacing_period(Duration period) {
@@ -133,7 +149,13 @@ void IoThread::flush_streams() {
   }
 }
 
-void IoThread::handle_input(const StreamBatch& batch) {
+void IoThread::handle_batch(const StreamBatch& batch) {
+  for (BackgroundJob* job : batch.jobs) {
+    job->unlink();
+    --job_count_;
+    finish_job(runtime_.get_scheduler(), *job);
+  }
+  if (batch.entries.empty()) return;
   input_delays_.record_duration(
       std::max(Duration(), runtime_.get_scheduler().get_recent_time() - batch.input_time));
   std::size_t offset = 0;

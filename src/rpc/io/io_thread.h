@@ -64,13 +64,20 @@ class ProxyStream final : public Stream, public ListHook<> {
   std::string peer_address_;
 };
 
-// The state loop's end of one I/O thread. It outlives the streams that are on the thread.
-class IoThread final : SocketHost::Owner {
+// The state loop's end of one I/O thread. It outlives the streams that are on the thread, and the
+// tasks that await its jobs.
+class IoThread final : public Executor, SocketHost::Owner {
  public:
   IoThread(Runtime& runtime, std::unique_ptr<Reactor> reactor);
   IoThread(const IoThread&) = delete;
   IoThread& operator=(const IoThread&) = delete;
-  ~IoThread() { reactor_->stop(); }
+  ~IoThread() override;
+
+  // A job travels with the turn's output, and delays the thread's sockets, so it must take a
+  // quantum at most.
+  void submit_job(BackgroundJob& job) override;
+  void detach_job(std::unique_ptr<BackgroundJob> job) override;
+  std::size_t get_job_count() const { return job_count_; }
 
   // See Pacer::set_fixed_period.
   void set_pacing_period(Duration period);
@@ -79,7 +86,7 @@ class IoThread final : SocketHost::Owner {
  private:
   friend class ProxyStream;
 
-  void handle_input(const StreamBatch& batch) override;
+  void handle_batch(const StreamBatch& batch) override;
   void handle_close(StreamId id, const Error& error) override;
   void handle_return(StreamId id, std::unique_ptr<DetachedStream> stream) override;
 
@@ -95,6 +102,9 @@ class IoThread final : SocketHost::Owner {
   absl::flat_hash_map<StreamId, ProxyStream*> streams_;
   StreamId last_stream_id_ = 0;
   IntrusiveList<ProxyStream> unflushed_streams_;
+  // Those that the thread has not returned. Only the state loop uses their list hooks.
+  IntrusiveList<BackgroundJob> jobs_;
+  std::size_t job_count_ = 0;
   Duration pacing_period_{};
   BatchSender sender_;
   // Belongs to the thread while that runs. The alignment keeps it out of the cache lines above.

@@ -12,6 +12,9 @@ constexpr Duration window_duration = 100ms;
 // Routers' ticks already batch each connection's requests, so a thread's ticks only save wake-ups.
 // A busy member needs the rest of the latency budget for its queues.
 constexpr Duration max_pacing_period = 1ms;
+// Consecutive jobs go to one thread, so that they share a wake-up.
+constexpr std::uint64_t consecutive_job_count = 16;
+constexpr std::size_t max_thread_job_count = 64;
 constexpr Duration start_retry_delay = 10s;
 
 }  // namespace
@@ -33,6 +36,12 @@ IoThreadPool::IoThreadPool(Runtime& runtime, const IoOptions& options)
 
 IoThreadPool::~IoThreadPool() = default;
 
+Executor* IoThreadPool::find_executor() {
+  if (used_thread_count_ == 0) return nullptr;
+  IoThread& thread = *threads_[job_count_++ / consecutive_job_count % used_thread_count_];
+  return thread.get_job_count() < max_thread_job_count ? &thread : nullptr;
+}
+
 Task<> IoThreadPool::control_threads() {
   for (bool is_idle = true;;) {
     if (is_idle) {
@@ -42,9 +51,10 @@ Task<> IoThreadPool::control_threads() {
     co_await sleep_for(runtime_, window_duration);
     const ThreadCountController::Load load = measure_load();
     controller_.observe_load(load);
-    const std::size_t thread_count = start_threads(
-        options_.shuffles_connections ? options_.thread_count : controller_.get_count());
-    options_.shuffles_connections ? shuffle_streams(thread_count) : balance_streams(thread_count);
+    used_thread_count_ = start_threads(options_.shuffles_connections ? options_.thread_count
+                                                                     : controller_.get_count());
+    options_.shuffles_connections ? shuffle_streams(used_thread_count_)
+                                  : balance_streams(used_thread_count_);
 
     const std::vector<std::size_t> counts = count_streams();
     const Pacer& pacer = runtime_.get_pacer();

@@ -6,6 +6,7 @@
 #include "rpc/io/io_options.h"
 #include "rpc/io/movable_stream.h"
 #include "rpc/io/thread_count_controller.h"
+#include "runtime/executor.h"
 #include "runtime/task_group.h"
 
 namespace waybill::rpc {
@@ -24,6 +25,10 @@ class IoThreadPool {
     if (request_count_++ == 0) request_arrived_.notify_all();
   }
 
+  // Returns a thread in use that can take a job of a quantum at most, or null. A caller that gets
+  // null does the work on the state loop, where admission control sees its cost.
+  Executor* find_executor();
+
  private:
   Task<> control_threads();
   ThreadCountController::Load measure_load();
@@ -40,6 +45,10 @@ class IoThreadPool {
   IoOptions options_;
   ThreadCountController controller_;
   std::vector<std::unique_ptr<IoThread>> threads_;
+  // The first so many of threads_ are in use.
+  std::size_t used_thread_count_ = 0;
+  // Of find_executor.
+  std::uint64_t job_count_ = 0;
   IntrusiveList<MovableStream> streams_;
   // Since the last measure_load.
   std::uint64_t request_count_ = 0;

@@ -120,5 +120,30 @@ TEST_F(IoThreadPoolTest, ThreadsPauseAndCrashWithTheirProcess) {
   EXPECT_EQ(runtime.run_task(call_server(router, 0us)).error().code, ErrorCode::unavailable);
 }
 
+Task<> double_on_thread(Runtime& runtime, Executor& thread, std::shared_ptr<int> input, int& sum) {
+  sum += co_await run_in_background(runtime, thread,
+                                    [owned = std::move(input)] { return 2 * *owned; });
+}
+
+TEST_F(IoThreadPoolTest, RunsABoundedNumberOfJobsAndDestroysCancelledOnes) {
+  start_server_with_router_on_thread();
+  IoThreadPool& pool = *server.get_connection_group().io_threads;
+  const auto input = std::make_shared<int>(1);
+  for (const bool is_cancelled : {false, true}) {
+    int sum = 0;
+    TaskGroup jobs(server_runtime);
+    while (Executor* thread = pool.find_executor()) {
+      ASSERT_LT(jobs.get_task_count(), 1000);
+      jobs.spawn_inline(double_on_thread(server_runtime, *thread, input, sum));
+    }
+    const std::size_t job_count = jobs.get_task_count();
+    ASSERT_GT(job_count, 0);
+    if (is_cancelled) jobs.cancel_all();
+    world.run_for(100ms);
+    EXPECT_EQ(sum, is_cancelled ? 0 : 2 * job_count);
+    EXPECT_EQ(input.use_count(), 1);
+  }
+}
+
 }  // namespace
 }  // namespace waybill::rpc

@@ -74,7 +74,7 @@ SocketHost::SocketHost(Reactor& reactor, Owner& owner)
           reactor.get_runtime(), [] {},
           [this](StreamBatch batch) {
             reactor_.post_to_parent(
-                [&receiver = owner_, input = std::move(batch)] { receiver.handle_input(input); });
+                [&receiver = owner_, input = std::move(batch)] { receiver.handle_batch(input); });
           }) {}
 
 SocketHost::~SocketHost() = default;
@@ -94,7 +94,7 @@ void SocketHost::add_stream(StreamId id, DetachedStream& stream) {
       std::make_unique<Socket>(*this, id, stream.attach_to(reactor_.get_runtime().get_network()));
 }
 
-void SocketHost::write_output(const StreamBatch& batch) {
+void SocketHost::handle_batch(const StreamBatch& batch) {
   std::size_t offset = 0;
   std::size_t shared_index = 0;
   for (const StreamBatch::Entry& entry : batch.entries) {
@@ -105,6 +105,11 @@ void SocketHost::write_output(const StreamBatch& batch) {
     }
     offset = entry.end_offset;
     shared_index = entry.shared_end_index;
+  }
+  for (BackgroundJob* job : batch.jobs) {
+    if (!job->is_detached) job->run();
+    sender_.get_batch().jobs.push_back(job);
+    sender_.request_flush();
   }
 }
 

@@ -9,14 +9,15 @@
 
 namespace waybill::rpc {
 
-// The part of an I/O thread that runs on its reactor. It reads and writes sockets for the state
-// loop, and interprets none of their bytes, so it can answer nothing by itself.
+// The part of an I/O thread that runs on its reactor. It reads and writes sockets and runs short
+// jobs for the state loop. It interprets none of the sockets' bytes, so it can answer nothing by
+// itself.
 class SocketHost {
  public:
   // The state loop's end. Its methods are called there, in the order of the events.
   class Owner {
    public:
-    virtual void handle_input(const StreamBatch& batch) = 0;
+    virtual void handle_batch(const StreamBatch& batch) = 0;
     virtual void handle_close(StreamId id, const Error& error) = 0;
     // Answers return_stream. `stream` is null if it stays here.
     virtual void handle_return(StreamId id, std::unique_ptr<DetachedStream> stream) = 0;
@@ -31,7 +32,7 @@ class SocketHost {
 
   // These ignore a stream that has been closed.
   void add_stream(StreamId id, DetachedStream& stream);
-  void write_output(const StreamBatch& batch);
+  void handle_batch(const StreamBatch& batch);
   void allow_pacing(StreamId id);
   void close_stream(StreamId id);
   void return_stream(StreamId id);

@@ -30,7 +30,7 @@ BatchSender::BatchSender(Runtime& runtime, std::function<void()> fill_batch,
 }
 
 void BatchSender::send_batch() {
-  if (batch_.entries.empty()) return;
+  if (batch_.entries.empty() && batch_.jobs.empty()) return;
   StreamBatch next;
   next.entries.reserve(batch_.entries.size());
   next.bytes.reserve(std::min(batch_.bytes.size(), max_reserved_bytes));

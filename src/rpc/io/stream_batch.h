@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "runtime/executor.h"
 #include "runtime/network.h"
 #include "runtime/task_group.h"
 
@@ -33,6 +34,8 @@ struct StreamBatch {
   std::string bytes;
   // Output only.
   std::vector<Stream::SharedOutput> shared;
+  // Jobs to run, or jobs that have run.
+  std::vector<BackgroundJob*> jobs;
   // When the first input was read.
   MonotonicTime input_time;
 };
@@ -71,7 +74,7 @@ class FlowWindow {
 class BatchSender {
  public:
   // `fill_batch` is called at the end of a turn in which request_flush was, and `post_batch` for
-  // each batch that has entries.
+  // each batch that is not empty.
   BatchSender(Runtime& runtime, std::function<void()> fill_batch,
               std::function<void(StreamBatch)> post_batch);
 
