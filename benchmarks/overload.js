@@ -31,21 +31,23 @@ for (const name of options.cases.split(',')) {
   if (!(name in cases)) {
     throw new Error(`--cases has "${name}"; expected ${Object.keys(cases).join(', ')}`);
   }
-  const { shards, routers, selectLimitedNodes, flags, measure } = cases[name];
+  const { shards, routers, cpuCount, selectLimitedNodes, flags, measure } = cases[name];
+  const firstCpu = parseInt(options['server-cpus'] ?? '0');
+  const layout = {
+    shards: String(shards),
+    routers: String(routers),
+    ...(cpuCount && { 'server-cpus': `${firstCpu}-${firstCpu + cpuCount - 1}` }),
+  };
   /**
    * @template T
    * @param {string} binary
    * @param {(cluster: LimitedCluster) => Promise<T>} runStep
    */
   const runOnCluster = (binary, runStep) =>
-    LimitedCluster.run(
-      { ...options, shards: String(shards), routers: String(routers) },
-      binary,
-      async (cluster) => {
-        await cluster.limitNodes(await selectLimitedNodes(cluster));
-        return runStep(cluster);
-      },
-    );
+    LimitedCluster.run({ ...options, ...layout }, binary, async (cluster) => {
+      await cluster.limitNodes(await selectLimitedNodes(cluster));
+      return runStep(cluster);
+    });
   const table = new FigureTable();
   for (let round = 0; round < Number(options.rounds); round++) {
     // The highest closed-loop throughput of any binary.

@@ -11,6 +11,7 @@ import { createShardedCollection, listRanges, moveRange } from '../../tests/harn
  * @typedef {object} Case
  * @property {number} shards
  * @property {number} routers
+ * @property {number} [cpuCount] The nodes get only this many CPUs, from the first of --server-cpus.
  * @property {(cluster: LimitedCluster) => Promise<import('../../tests/harness/cluster.js').NodeStatus[]>} selectLimitedNodes
  * @property {BenchFlags} [flags] Of the load that measures the capacity.
  * @property {(cluster: LimitedCluster, capacity: number, record: Recorder, loads: number[]) => Promise<void>} measure
@@ -18,6 +19,8 @@ import { createShardedCollection, listRanges, moveRange } from '../../tests/harn
 
 // Sends all of the load to shard0, which has the first third of the keys.
 const firstShardFlags = { 'hot-interval-share': 1, 'hot-interval-width': 0.25 };
+
+const sharedCpuFlags = { connections: 6000, warmup: 3 };
 
 /** @param {LimitedCluster} limited */
 const selectFirstShard = ({ cluster }) => cluster.getMembers('shard0');
@@ -41,9 +44,14 @@ function estimateAdmittedP99Ms({
   return latencyUs / 1000;
 }
 
-/** @type {Case['measure']} */
+/**
+ * A cluster's capacity changes with its host's load and with the age of its data, so the goodput is
+ * also compared with the closed loops just before and after it.
+ * @type {Case['measure']}
+ */
 async function measureGoodput(limited, capacity, record, loads) {
   const { connections } = limited.options;
+  let throughputBefore = await limited.measureClosedLoop({ connections: 256 });
   for (const percent of loads) {
     for (const timeoutMs of [250, 10_000]) {
       for (const retryCount of [2, 0]) {
@@ -53,10 +61,14 @@ async function measureGoodput(limited, capacity, record, loads) {
           'timeout-ms': timeoutMs,
           'overload-retries': retryCount,
         });
+        const throughputAfter = await limited.measureClosedLoop({ connections: 256 });
+        const adjacentThroughput = (throughputBefore + throughputAfter) / 2;
+        throughputBefore = throughputAfter;
         const failureCount =
           report.totals.errors - (report.errors_by_code.IngressRequestRateLimitExceeded ?? 0);
         record(`${percent}%, ${timeoutMs} ms, ${retryCount > 0 ? 'back-off' : 'no back-off'}`, {
           'Goodput, % of capacity': (100 * report.operations_per_second) / capacity,
+          'Of adjacent closed loops': (100 * report.operations_per_second) / adjacentThroughput,
           ...(retryCount === 0 && { 'Admitted p99, ms': estimateAdmittedP99Ms(report) }),
           'Failures other than 462': failureCount,
         });
@@ -152,7 +164,9 @@ async function measureOtherShards(limited, capacity, record) {
     Node: [process.execPath, 'pool_reader.js'],
     PyMongo: [getPeerProgram('clients', 'python'), 'pool_reader.py'],
   };
-  const [rate, seconds] = [600, Number(options.duration)];
+  // A reader's first seconds include its compilation and the growth of its pool.
+  const [rate, warmupSeconds] = [600, 2];
+  const seconds = warmupSeconds + Number(options.duration);
   for (const [driver, [program, script]] of Object.entries(readers)) {
     const measureHealthyReads = async () => {
       const argumentList = [path.join(import.meta.dirname, script), cluster.uri, rate, seconds];
@@ -160,7 +174,9 @@ async function measureOtherShards(limited, capacity, record) {
       const [, ...latenciesMs] = JSON.parse(
         await runProcess(program, argumentList, { cpus: options['generator-cpus'] }),
       );
-      const sorted = latenciesMs.flat().sort((left, right) => left - right);
+      const sorted = latenciesMs
+        .flatMap((keyLatenciesMs) => keyLatenciesMs.slice((warmupSeconds * rate) / 3))
+        .sort((left, right) => left - right);
       const promptCount = sorted.filter((latencyMs) => latencyMs < 1000).length;
       return { promptCount, p99Ms: sorted[Math.floor(0.99 * sorted.length)] };
     };
@@ -203,6 +219,20 @@ async function measureHandOver(limited, capacity, record) {
   });
 }
 
+/** @type {Case['measure']} */
+async function measureSharedCpus(limited, capacity, record) {
+  const initialCount = await limited.countRefusals();
+  const report = await limited.runLoad({
+    ...sharedCpuFlags,
+    rate: 3 * capacity,
+    'overload-retries': 2,
+  });
+  record('300%', {
+    'Goodput, % of capacity': (100 * report.operations_per_second) / capacity,
+    Refusals: (await limited.countRefusals()) - initialCount,
+  });
+}
+
 /** @type {Record<string, Case>} */
 export const cases = {
   shard: { shards: 1, routers: 2, selectLimitedNodes: selectFirstShard, measure: measureGoodput },
@@ -239,5 +269,13 @@ export const cases = {
     // Too few for a hand-over, which would raise the capacity.
     flags: { connections: 32 },
     measure: measureHandOver,
+  },
+  'shared-cpus': {
+    shards: 15,
+    routers: 50,
+    cpuCount: 3,
+    selectLimitedNodes: async () => [],
+    flags: sharedCpuFlags,
+    measure: measureSharedCpus,
   },
 };

@@ -105,10 +105,18 @@ export class LimitedCluster {
   async measureCapacity(flags) {
     let capacity = 0;
     for (const connections of [64, 256]) {
-      const report = await this.runLoad({ connections, warmup: 1, duration: 3, ...flags });
-      capacity = Math.max(capacity, report.operations_per_second);
+      capacity = Math.max(capacity, await this.measureClosedLoop({ connections, ...flags }));
     }
     return capacity;
+  }
+
+  /**
+   * Returns the operations per second.
+   * @param {BenchFlags} flags
+   * @returns {Promise<number>}
+   */
+  async measureClosedLoop(flags) {
+    return (await this.runLoad({ warmup: 1, duration: 3, ...flags })).operations_per_second;
   }
 
   /** Returns how many commands the routers have refused as overload. */
