@@ -213,17 +213,12 @@ void Scheduler::advance_time(std::uint64_t work_unit_count) {
   const Duration elapsed = std::max(Duration(), now - std::exchange(time_, now));
   if (!is_task_running_) return;
   context_.cpu_time += elapsed;
-  // Neither the step that demotes a request nor an interruption by the kernel is multiplied.
+  // An interruption by the kernel is not multiplied.
   if (context_.work_class == WorkClass::bulk) {
     const auto cost_factor =
         std::clamp<Duration::rep>(point_request_delay_ / turn_budget, 1, max_bulk_cost_factor);
     shares_.charge_cost(WorkClass::bulk,
                         (cost_factor - 1) * std::min(elapsed, turn_budget).count());
-  }
-  if (context_.is_request && context_.work_class == WorkClass::point &&
-      context_.cpu_time >= quantum) {
-    context_.work_class = WorkClass::bulk;
-    ++statistics_.demoted_request_count;
   }
   statistics_.cpu_times[context_.work_class] += elapsed;
   if (context_.work_class >= WorkClass::bulk) {
@@ -232,6 +227,12 @@ void Scheduler::advance_time(std::uint64_t work_unit_count) {
   } else {
     // A step that the kernel interrupted must not cost its class the following turns.
     shares_.charge_cost(context_.work_class, std::min(elapsed, turn_budget).count());
+  }
+  // The step ran on the share of point work. Charged to bulk work, such steps would starve it.
+  if (context_.is_request && context_.work_class == WorkClass::point &&
+      context_.cpu_time >= quantum) {
+    context_.work_class = WorkClass::bulk;
+    ++statistics_.demoted_request_count;
   }
 }
 

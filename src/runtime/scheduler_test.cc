@@ -53,6 +53,10 @@ class SchedulerTest : public testing::Test {
     for (int index = 0; index < unit_count; ++index) co_await yield_if_needed(runtime);
     classes.push_back(get_work_class(runtime));
   }
+  Task<> serve_one_step_request(int unit_count) {
+    co_await begin_request(runtime);
+    should_yield(runtime, unit_count);
+  }
   Task<> count_wake_ups(Condition& condition, int& count) {
     for (;; ++count) {
       condition.notify_one();
@@ -135,6 +139,15 @@ TEST_F(SchedulerTest, OnlyARequestThatExceedsItsQuantumBecomesBulkWork) {
   run_until_idle();
   EXPECT_THAT(classes, testing::ElementsAre(WorkClass::point, WorkClass::bulk));
   EXPECT_EQ(runtime.get_scheduler().take_statistics().demoted_request_count, 1);
+}
+
+TEST_F(SchedulerTest, RequestsThatExceedTheirQuantumInOneStepDoNotStarveBulkWork) {
+  double unit_count = 0;
+  tasks.spawn(compute_forever(unit_count), WorkClass::bulk);
+  for (int index = 0; index < 1000; ++index) tasks.spawn(serve_one_step_request(500));
+  while (runtime.get_scheduler().has_ready_task(WorkClass::point)) runtime.run_turn();
+  EXPECT_GT(unit_count, 25'000);
+  tasks.cancel_all();
 }
 
 TEST_F(SchedulerTest, TaskInheritsItsCreatorsClassUnlessItsGroupHasOne) {
