@@ -26,6 +26,9 @@ constexpr double rate_growth_step = 0.015;
 constexpr double smoothing_weight = 0.3;
 // The controller's state is discarded after this long without a request, or without shedding.
 constexpr Duration expiry_duration = 1s;
+// A caller's share lags by a reply. Up to this multiple of the server's, its excess is queued and
+// corrected in the next window, which costs less than a refusal.
+constexpr double max_share_ratio = 1.5;
 constexpr double min_share = 1.0 / all_percent;
 
 }  // namespace
@@ -34,7 +37,9 @@ bool AdmissionController::admit_request(Admission admission, MonotonicTime now) 
   advance_window(now);
   const double weight = static_cast<double>(all_percent) / admission.percent;
   window_counts_.offered += weight;
-  if (!admission.is_refusable || share_ * weight >= 1) return true;
+  if (!admission.is_refusable || admission.percent <= max_share_ratio * admitted_percent_) {
+    return true;
+  }
   credit_ += share_ * weight;
   if (credit_ < 1) return false;
   --credit_;
@@ -42,8 +47,9 @@ bool AdmissionController::admit_request(Admission admission, MonotonicTime now) 
 }
 
 void AdmissionController::record_start(Admission admission, std::size_t queued_count,
-                                       MonotonicTime now) {
+                                       Duration control_delay, MonotonicTime now) {
   advance_window(now);
+  least_control_delay_ = std::min(least_control_delay_, control_delay);
   ++window_counts_.started;
   if (admission.percent > 0) ++window_counts_.served;
   least_queued_count_ = std::min(least_queued_count_, queued_count);
@@ -76,7 +82,8 @@ void AdmissionController::evaluate_window(MonotonicTime now) {
   // Unlike a request's own wait, the queue's length does not depend on the order of service.
   least_delay_ = window_counts_.started == 0
                      ? Duration()
-                     : std::chrono::round<Duration>(1.0s * least_queued_count_ / rates_.started);
+                     : std::chrono::round<Duration>(1.0s * least_queued_count_ / rates_.started) +
+                           least_control_delay_;
 
   if (!is_controlling_ && detect_overload(elapsed)) {
     is_controlling_ = true;
@@ -91,6 +98,7 @@ void AdmissionController::evaluate_window(MonotonicTime now) {
   }
   window_end_time_ = now + window_duration;
   window_counts_ = {};
+  least_control_delay_ = Duration::max();
   least_queued_count_ = std::numeric_limits<std::size_t>::max();
 }
 
@@ -111,7 +119,8 @@ bool AdmissionController::detect_overload(Duration elapsed) {
 }
 
 void AdmissionController::adjust_rate() {
-  underused_window_count_ = least_queued_count_ > 0 ? 0 : underused_window_count_ + 1;
+  const bool was_busy = least_queued_count_ > 0 || least_delay_ > target_delay;
+  underused_window_count_ = was_busy ? 0 : underused_window_count_ + 1;
   if (underused_window_count_ == 0) {
     // The server has been busy throughout, so it has served at its capacity.
     const double excess = to_seconds(least_delay_ - target_delay) / to_seconds(correction_time);
@@ -122,7 +131,7 @@ void AdmissionController::adjust_rate() {
   }
   share_ =
       admitted_rate_ >= rates_.offered ? 1 : std::max(admitted_rate_ / rates_.offered, min_share);
-  admitted_percent_ = static_cast<std::uint8_t>(std::ceil(share_ * all_percent));
+  admitted_percent_ = static_cast<std::uint8_t>(std::lround(share_ * all_percent));
 }
 
 }  // namespace waybill::rpc

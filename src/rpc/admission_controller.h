@@ -30,11 +30,13 @@ class AdmissionController {
   // because its caller admits a larger share than this server does.
   bool admit_request(Admission admission, MonotonicTime now);
   // Call it when any request of the queue starts, and leaves `queued_count` others behind.
-  void record_start(Admission admission, std::size_t queued_count, MonotonicTime now);
+  // `control_delay` is the wait of the control tasks, on which the started requests depend.
+  void record_start(Admission admission, std::size_t queued_count, Duration control_delay,
+                    MonotonicTime now);
 
   bool is_shedding() const { return share_ < 1; }
   bool is_overdue(Duration delay) const { return is_controlling_ && delay > max_request_delay; }
-  // From 1 to 100, rounded up.
+  // From 1 to 100.
   std::uint8_t get_admitted_percent() const { return admitted_percent_; }
   // The least delay of the last window, or zero if that ended long before `now`.
   Duration get_least_delay(MonotonicTime now) const;
@@ -59,6 +61,7 @@ class AdmissionController {
   MonotonicTime window_end_time_ = MonotonicTime::min();
   Counts window_counts_;
   std::size_t least_queued_count_ = std::numeric_limits<std::size_t>::max();
+  Duration least_control_delay_ = Duration::max();
   // Moving averages, per second.
   Counts rates_;
   Duration least_delay_{};

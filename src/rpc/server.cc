@@ -234,8 +234,9 @@ class Server::Connection final : ServerConnection::Dispatcher {
     }
     if (request.context.work_class == WorkClass::point) {
       // If this request has not waited, others wait only for their own connection's output.
-      server_.admission_.record_start(
-          request.admission, queue.has_task ? server_.queued_counts_[WorkClass::point] : 0, now);
+      server_.admission_.record_start(request.admission,
+                                      queue.has_task ? server_.queued_counts_[WorkClass::point] : 0,
+                                      scheduler.get_queue_delay(WorkClass::control), now);
     }
     (request.cancellation == Cancellation::at_any_time ? cancellable_requests_
                                                        : *server_.uncancellable_requests_)
