@@ -111,3 +111,49 @@ between runs, so the shares are uncertain. The target of 90% is missed.
 
 Beside an overloaded shard, the other shards' p99 was 65, 37 and 48 ms through Node's pool and 26, 143 and 56 ms through PyMongo's, from a baseline of 5 to 7.
 Release 0.2.0 had 29 to 50 and 22 to 36 ms, so this case has gained nothing yet.
+
+## Shared CPUs
+
+15 shards and 50 routers on three CPUs of a busy host, old and new alternately. The check at 50 ms was a wrong guess: with 500 connections, the two builds served 17,800 and 19,700 against 19,900 and 18,300 operations/s.
+
+| 6,000 connections | Operations/s | Refusals in 8 s | Router and primary, µs per operation |
+|---|---|---|---|
+| cb28899 | 25,400 and 26,000 | 500 | 54 and 35 |
+| Refusals wait while input waits for 3 ms | 17,000 and 16,200 | 121,000 | 94 and 50 |
+| cb28899, later | 29,900 and 26,100 | 350 | 49 and 33 |
+| Commands wait while the router is starved, and refusals are paced | 31,700 and 30,400 | 22,000 | 47 and 31 |
+
+Shedding cost twice. Refusals took the routers' time, and the short queues left less than one request per link, so primaries woke twice as often for each operation.
+No router saw a delay in its own loop: each ran for 3% of the time, and waited in the kernel's run queue for 80%. That wait is now the signal.
+
+| Option | Assessment |
+|---|---|
+| Delay the refusals only | Not measured alone. It leaves the queues as short as with 500 connections, where the throughput is a quarter lower. |
+| A target queue of several requests per router | Not built. With 200 routers it would exceed the latency target on every slow machine. |
+| A member's own wait for a CPU | Not built. A member with a noisy neighbour must shed. |
+| A starved router does not shed | Not built. Nothing would bound the queue. |
+| A starved router sheds only beyond `max_stalled_command_count` waiting commands | Chosen. Two routers add little to a queue, and many get their batches back. |
+
+## Pacing refusals
+
+Beside an overloaded shard, the router was 99% busy and refused 25,000 commands a second; cb28899's was 57% busy. A threshold on the input's delay acts only once the loop is saturated, and then keeps it so.
+`RefusalPacer` instead scales the rate of refusals toward a loop that is 70% busy. One run each on the busy host, with a quota of 0.3 and PyMongo:
+
+| | Router busy | Other shards' p50, p90 and p99, ms |
+|---|---|---|
+| No overload | 30% | 2.7, 4.1, 8.9 |
+| cb28899, whose queue of 190 ms does not yet fill the pool | 57% | 2.9, 7.1, 12.9 |
+| A threshold of 3 ms | 99% | 10.0, 19.2, 32.9 |
+| Paced | 62% | 5.3, 11.6, 20.9 |
+
+- The delay of 150 to 300 ms in the reader's first seconds was the reader's own. Node's event loop lagged while it compiled and opened connections, also without an overload. The benchmark now discards them.
+- First attempt: every refusal could wait for a second. Clients with a timeout of 250 ms then reconnected instead, 48,000 times in 6 s. Each abandoned refusal now shortens its client's limit.
+
+## A queue behind the queue
+
+In the simulator's overloads, requests took up to 407 ms while the point queue stayed below 60 ms, and one seed missed its goodput. The member's time went into copying large writes to its followers,
+so started requests waited for control tasks, for up to 515 ms. The least wait of those tasks now counts toward the queue's delay. In nine seeds at 150%, the longest latency fell
+from 159-407 ms to 143-264 ms, and the goodput stayed at 92% to 104%. This was measured together with the next change.
+
+The member used to refuse whatever exceeded its current share. Routers lag by a reply, and the share was rounded up, so it refused several percent at a higher cost than a router's.
+It now refuses only for a router that admits 1.5 times its share. The loop was then never idle, which exposed [a bug in the scheduler](bugs/demoted_requests_starve_bulk_work.md).

@@ -17,6 +17,7 @@
 #include "router/protocol/command_monitor.h"
 #include "router/protocol/connection_limiter.h"
 #include "router/protocol/fail_point.h"
+#include "router/protocol/refusal_pacer.h"
 #include "router/protocol/request_backlog.h"
 #include "router/read/cursor_registry.h"
 #include "router/read/snapshot_lease.h"
@@ -86,6 +87,7 @@ struct Services {
   BufferBudget buffer_budget;
   ConnectionLimiter connection_limiter;
   RequestBacklog request_backlog{runtime};
+  RefusalPacer refusal_pacer{runtime};
 
   Lifecycle lifecycle = Lifecycle::serving;
   // The counter of topologyVersion.

@@ -37,6 +37,9 @@ class Runtime : public WorkClock {
   virtual MonotonicTime get_monotonic_time() = 0;
   // The CPU time that the loop thread has used. It costs a system call.
   virtual Duration get_cpu_time() = 0;
+  // For how long the loop thread has been ready to run while other threads had the CPUs. It costs
+  // a few system calls. Zero if the kernel does not report it.
+  virtual Duration get_run_queue_time() { return {}; }
   // This host's wall clock, which may be wrong by any amount. Use get_wall_time.
   virtual WallTime read_host_clock() = 0;
   // Uniform 64 bits: cryptographically secure in the real runtime, seeded in the simulator.

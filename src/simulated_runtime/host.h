@@ -54,6 +54,8 @@ struct Host {
   // Divides the data costs, so that one request can stand for many. Heartbeats and probes, whose
   // rate does not grow with the load, keep their real cost.
   double cpu_speed = 1;
+  // After each turn, other processes have the CPU for this long.
+  Duration run_queue_delay{};
   // The sum of the undivided data costs.
   Duration total_data_cost{};
   bool is_in_turn = false;

@@ -103,8 +103,9 @@ void SimulatedRuntime::run_turn() {
   }
   host_.is_in_turn = false;
   cpu_time_ += host_.turn_cpu_time;
+  run_queue_time_ += host_.run_queue_delay;
   busy_until_ = world_.get_time() + std::exchange(host_.turn_cpu_time, 0ns) +
-                random_.draw_duration(1us, max_turn_duration);
+                host_.run_queue_delay + random_.draw_duration(1us, max_turn_duration);
 }
 
 }  // namespace waybill::simulated_runtime

@@ -52,6 +52,7 @@ class SimulatedRuntime final : public Runtime {
   MonotonicTime measure_work(std::uint64_t resumed_task_count,
                              std::uint64_t work_unit_count) override;
   Duration get_cpu_time() override { return cpu_time_; }
+  Duration get_run_queue_time() override { return run_queue_time_; }
   WallTime read_host_clock() override { return host_.clock.get_wall_time() + host_.turn_cpu_time; }
   std::uint64_t generate_random() override { return random_.generate(); }
   Network& get_network() override { return network_; }
@@ -88,6 +89,7 @@ class SimulatedRuntime final : public Runtime {
   SimulatedTime busy_until_{};
   // Of the finished turns.
   Duration cpu_time_{};
+  Duration run_queue_time_{};
   // The cost of the work in this turn that the host does not charge for.
   Duration uncharged_time_{};
   bool is_paused_ = false;

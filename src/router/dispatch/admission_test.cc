@@ -11,15 +11,19 @@ namespace {
 
 constexpr int success_code = 0;
 constexpr int overload_code = 462;
+// Stands for a command without a reply.
+constexpr int timeout_code = -1;
 // The first shard serves 1,000 reads a second.
 constexpr Duration read_cost = 1ms;
 constexpr const char* first_shard_read = "{'find': 'parcels', 'filter': {'_id': 1}, '$db': 'test'}";
+constexpr const char* second_shard_read =
+    "{'find': 'parcels', 'filter': {'_id': 200}, '$db': 'test'}";
 constexpr const char* single_write =
     "{'insert': 'parcels', 'documents': [{'_id': 1}], '$db': 'test'}";
 
 class RouterAdmissionTest : public ::testing::Test {
  protected:
-  RouterAdmissionTest() {
+  explicit RouterAdmissionTest(Options options = {}) : cluster_(std::move(options)) {
     cluster_.runtime.get_host().cpu_costs.per_resumption = 1us;
     cluster_.write_documents = [this](const messages::WriteRequest& request) {
       written_count_ += request.statements_size();
@@ -28,12 +32,18 @@ class RouterAdmissionTest : public ::testing::Test {
     cluster_.run_command("{'find': 'parcels', 'filter': {'_id': 1}}");
   }
 
-  void overload_first_shard() {
+  void set_read_cost() {
     cluster_.get_documents = [this, answer = cluster_.get_documents](const auto& request) {
       should_yield(cluster_.runtime, read_cost / 1us);
       return answer(request);
     };
-    tasks_.spawn(send_commands(first_shard_read, read_cost / 3, no_limit));
+  }
+
+  void overload_first_shard() { overload_shard(first_shard_read); }
+
+  void overload_shard(const char* read) {
+    set_read_cost();
+    tasks_.spawn(send_commands(read, read_cost / 3, no_limit));
     cluster_.world.run_for(1500ms);
     reply_counts_.clear();
   }
@@ -52,6 +62,29 @@ class RouterAdmissionTest : public ::testing::Test {
     const Result<std::string_view> reply = co_await client.run_command(body, no_deadline);
     const document::ValueView code = document::DocumentView(*reply).get("code");
     ++reply_counts_[command][code.to_exact_int64().value_or(success_code)];
+  }
+
+  // Repeats first_shard_read without a pause, also after a refusal or a timeout.
+  Task<> run_closed_loop(Duration timeout) {
+    wire::Client client(runtime_, testing::ScriptedCluster::router_address);
+    const std::string body = document::make_document(first_shard_read);
+    while (true) {
+      const Result<std::string_view> reply =
+          co_await client.run_command(body, runtime_.get_deadline_after(timeout));
+      if (!reply.ok()) {
+        ++reply_counts_[first_shard_read][timeout_code];
+        continue;
+      }
+      const document::ValueView code = document::DocumentView(*reply).get("code");
+      ++reply_counts_[first_shard_read][code.to_exact_int64().value_or(success_code)];
+    }
+  }
+
+  void start_closed_loops(int count, Duration timeout = 10s) {
+    set_read_cost();
+    for (int index = 0; index < count; ++index) tasks_.spawn(run_closed_loop(timeout));
+    cluster_.world.run_for(4s);
+    reply_counts_.clear();
   }
 
   // Returns the number of replies by error code.
@@ -107,6 +140,70 @@ TEST_F(RouterAdmissionTest, ReadOfSeveralShardsIsShedByTheLeastShare) {
   overload_first_shard();
   const char* command = "{'find': 'parcels', 'filter': {'hub': 1}, '$db': 'test'}";
   EXPECT_GT(run_commands(command, 100)[overload_code], 40);
+}
+
+TEST_F(RouterAdmissionTest, WriteWithoutAShardKeyIsShedByTheLeastShare) {
+  overload_shard(second_shard_read);
+  std::map<std::int64_t, int> counts = run_commands(
+      "{'delete': 'parcels', 'deletes': [{'q': {'hub': 1}, 'limit': 1}], '$db': 'test'}", 100);
+  EXPECT_GT(counts[overload_code], 40);
+  EXPECT_EQ(written_count_, counts[success_code]);
+}
+
+TEST_F(RouterAdmissionTest, RefusalsLeaveTheRouterTimeForOtherClients) {
+  cluster_.router_runtime.get_host().cpu_costs.per_resumption = 20us;
+  start_closed_loops(1000);
+  const Duration initial_cpu_time = cluster_.router_runtime.get_cpu_time();
+  cluster_.world.run_for(2s);
+  EXPECT_LT(cluster_.router_runtime.get_cpu_time() - initial_cpu_time, 1600ms);
+  EXPECT_GT(reply_counts_[first_shard_read][success_code], 1800);
+  EXPECT_GT(reply_counts_[first_shard_read][overload_code], 2000);
+
+  // This client is on another host, so its refusals do not wait behind those of the closed loops.
+  int refusal_count = 0;
+  for (int index = 0; index < 50; ++index) {
+    const MonotonicTime start_time = runtime_.get_monotonic_time();
+    const std::string reply = cluster_.run_command("{'find': 'parcels', 'filter': {'_id': 1}}");
+    if (document::DocumentView(reply).get("code").is_missing()) continue;
+    refusal_count += runtime_.get_monotonic_time() - start_time < 15ms ? 1 : 0;
+  }
+  EXPECT_GT(refusal_count, 25);
+}
+
+class StarvedRouterTest : public RouterAdmissionTest {
+ protected:
+  static constexpr int waiting_limit = 200;
+
+  StarvedRouterTest() : RouterAdmissionTest({.max_stalled_command_count = waiting_limit}) {}
+};
+
+TEST_F(StarvedRouterTest, CommandsUpToTheLimitWaitWhileTheRouterLacksACpu) {
+  cluster_.router_runtime.get_host().run_queue_delay = 5ms;
+  start_closed_loops(waiting_limit - 50);
+  cluster_.world.run_for(1s);
+  EXPECT_EQ(reply_counts_[first_shard_read][overload_code], 0);
+  EXPECT_GT(reply_counts_[first_shard_read][success_code], 900);
+
+  cluster_.router_runtime.get_host().run_queue_delay = {};
+  cluster_.world.run_for(1s);
+  EXPECT_GT(reply_counts_[first_shard_read][overload_code], 0);
+}
+
+TEST_F(StarvedRouterTest, CommandsBeyondTheLimitAreRefusedSlowly) {
+  cluster_.router_runtime.get_host().run_queue_delay = 5ms;
+  start_closed_loops(2 * waiting_limit);
+  cluster_.world.run_for(1s);
+  EXPECT_GT(reply_counts_[first_shard_read][overload_code], 100);
+  EXPECT_LT(reply_counts_[first_shard_read][overload_code], 500);
+  EXPECT_GT(reply_counts_[first_shard_read][success_code], 900);
+}
+
+TEST_F(StarvedRouterTest, RefusalsAreNotDelayedBeyondTheClientsTimeout) {
+  cluster_.router_runtime.get_host().run_queue_delay = 5ms;
+  start_closed_loops(2 * waiting_limit, 500ms);
+  cluster_.world.run_for(3s);
+  std::map<std::int64_t, int>& counts = reply_counts_[first_shard_read];
+  EXPECT_LT(10 * counts[timeout_code], counts[overload_code]);
 }
 
 TEST_F(RouterAdmissionTest, RouterDefersABurstAndRefusesNoneOfIt) {

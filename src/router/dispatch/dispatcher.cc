@@ -202,6 +202,10 @@ rpc::Admission Dispatcher::admit_call(const ShardState& state, RequestKind kind)
   admission.is_bulk |=
       !context_.expects_reply || (task.work_class != WorkClass::point && !task.is_request);
   admission.percent = std::min(admission.percent, state.client->get_admitted_percent(kind));
+  const bool should_wait = admission.percent < rpc::all_percent && !admission.is_bulk &&
+                           state.health.is_below_limit(kind) &&
+                           context_.services.refusal_pacer.is_starved();
+  if (should_wait) admission.percent = rpc::all_percent;
   if (admission.percent < rpc::all_percent) {
     const bool is_excess = runtime.generate_random_below(rpc::all_percent) >= admission.percent;
     admission.is_shed = is_excess && !admission.is_bulk;
@@ -210,7 +214,7 @@ rpc::Admission Dispatcher::admit_call(const ShardState& state, RequestKind kind)
       runtime.get_scheduler().set_context({.is_request = true});
   }
   admission.is_shed |= admission.is_router_excess && !admission.is_bulk;
-  return {admission.percent, !admission.is_bulk};
+  return {admission.percent, !admission.is_bulk && !should_wait};
 }
 
 bool Dispatcher::is_refusable_by_catalog() const {

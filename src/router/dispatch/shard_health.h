@@ -49,6 +49,7 @@ class ShardHealth {
   bool is_full_for_retries(RequestKind kind) const {
     return get_waiters(kind).overdue_count >= limit_;
   }
+  bool is_below_limit(RequestKind kind) const { return get_waiters(kind).count < limit_; }
   bool is_stalled(RequestKind kind) const { return get_waiters(kind).is_stalled; }
   // True from a stall or too many overdue commands until a call is answered in time.
   bool is_failing(RequestKind kind) const { return get_waiters(kind).is_failing; }

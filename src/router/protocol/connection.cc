@@ -91,6 +91,7 @@ Task<> Connection::serve() {
       }
       continue;
     }
+    services_.refusal_pacer.record_request();
     if (services_.request_backlog.should_defer_request()) {
       state_.has_excess_request = co_await wait_in_backlog();
     }
@@ -114,9 +115,7 @@ Task<> Connection::serve() {
     do {
       const std::int32_t reply_id = allocate_reply_id();
       outcome = co_await run_command(services_, state_, *message, reply_id);
-      if (outcome.is_shed && services_.request_backlog.should_defer_refusal()) {
-        co_await wait_in_backlog();
-      }
+      if (outcome.is_shed && !services_.refusal_pacer.try_send_refusal()) co_await delay_refusal();
       if (outcome.should_close) close_connection("closed by the failCommand fail point");
       if (!state_.is_closed) services_.connection_limiter.set_client(*this, get_client_key(state_));
       send_reply(std::move(outcome.frame));
@@ -135,6 +134,11 @@ Task<bool> Connection::wait_in_backlog() {
   RequestBacklog::Ticket ticket(services_.request_backlog, state_.changed);
   while (!ticket.is_released() && !is_finished()) co_await state_.changed.wait();
   co_return ticket.is_shed();
+}
+
+Task<> Connection::delay_refusal() {
+  RefusalPacer::Ticket ticket(services_.refusal_pacer, state_.get_client_id(), state_.changed);
+  while (!ticket.is_released() && !is_finished()) co_await state_.changed.wait();
 }
 
 Task<> Connection::grow_frame() {

@@ -42,6 +42,7 @@ class Connection final : public ListHook<>,
   std::size_t select_frame_capacity(std::size_t received_bytes) const;
   // Returns true if the RequestBacklog sheds the request.
   Task<bool> wait_in_backlog();
+  Task<> delay_refusal();
   Task<> grow_frame();
   void resume_stream();
   Task<> prepare_large_request();

@@ -49,10 +49,6 @@ bool RequestBacklog::should_defer_request() {
   return true;
 }
 
-bool RequestBacklog::should_defer_refusal() const {
-  return !tickets_.empty() || measure_delay() >= spare_delay;
-}
-
 Task<> RequestBacklog::release_requests() {
   while (!tickets_.empty()) {
     co_await yield(runtime_);

@@ -32,9 +32,6 @@ class RequestBacklog {
 
   // Call it once for each request that has arrived.
   bool should_defer_request();
-  // Whether the refusal of a command for an overloaded shard must wait. Its client would send it
-  // again, so prompt refusals would take the CPU time of the other shards' requests.
-  bool should_defer_refusal() const;
 
  private:
   Duration measure_delay() const;

@@ -236,6 +236,7 @@ Task<bool> KeylessAttempt::locate_candidate(const std::vector<ShardId>& owners,
   const std::vector<ShardPart> parts =
       context_.services.partitioner.partition_intervals(*view_.table, intervals);
   std::vector<messages::LocateRequest> requests(owners.size(), make_locate_request(intervals));
+  for (const ShardId owner : owners) dispatcher_.announce_read(owner, ReadSettings());
   std::vector<Task<Result<messages::LocateReply>>> calls;
   for (std::size_t position = 0; position < owners.size(); ++position) {
     dispatcher_.fill_header(*view_.table, owners[position], *requests[position].mutable_header());

@@ -6,6 +6,7 @@
 
 #include <csignal>
 #include <cstdlib>
+#include <fstream>
 
 #include "runtime/real/json_log.h"
 #include "runtime/real/posix_file_system.h"
@@ -117,6 +118,13 @@ MonotonicTime RealRuntime::measure_work(std::uint64_t /*resumed_task_count*/,
 }
 
 Duration RealRuntime::get_cpu_time() { return read_clock(CLOCK_THREAD_CPUTIME_ID); }
+
+Duration RealRuntime::get_run_queue_time() {
+  std::int64_t running_ns = 0;
+  std::int64_t run_queue_ns = 0;
+  std::ifstream("/proc/thread-self/schedstat") >> running_ns >> run_queue_ns;
+  return Duration(run_queue_ns);
+}
 
 WallTime RealRuntime::read_host_clock() { return std::chrono::system_clock::now(); }
 

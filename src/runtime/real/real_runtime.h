@@ -48,6 +48,7 @@ class RealRuntime final : public Runtime {
   MonotonicTime measure_work(std::uint64_t resumed_task_count,
                              std::uint64_t work_unit_count) override;
   Duration get_cpu_time() override;
+  Duration get_run_queue_time() override;
   WallTime read_host_clock() override;
   std::uint64_t generate_random() override;
   Network& get_network() override;
