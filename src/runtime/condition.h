@@ -124,7 +124,7 @@ inline void set_work_class(Runtime& runtime, WorkClass work_class) {
 
 // Keeps the running request in its class. For a request whose work on the loop is bounded: only a
 // preemption or a slow CPU can make it exceed a quantum, and then many do. See journal/pacing.md.
-inline void prevent_demotion(Runtime& runtime) { set_work_class(runtime, get_work_class(runtime)); }
+inline void prevent_demotion(Runtime& runtime) { runtime.get_scheduler().prevent_demotion(); }
 
 // When the caller of the running request stops waiting, or no_deadline.
 inline MonotonicTime get_request_deadline(Runtime& runtime) {

@@ -85,7 +85,16 @@ class Runtime : public WorkClock {
     if (probe_counts_ != nullptr) ++(*probe_counts_)[index];
   }
 
+  // True if a function that could complete at once should act as if it had to wait. Only the
+  // simulator sets a percentage, so that it covers the slow path of each Step.
+  bool should_force_slow_path() {
+    return slow_path_percent_ != 0 && generate_random_below(100) < slow_path_percent_;
+  }
+  // Requires `percent` < 100.
+  void set_slow_path_percent(std::uint8_t percent) { slow_path_percent_ = percent; }
+
  private:
+  std::uint8_t slow_path_percent_ = 0;
   Scheduler scheduler_{*this};
   Pacer pacer_;
   IntrusiveList<DelayGauge> delay_gauges_;

@@ -16,6 +16,8 @@ constexpr Duration turn_budget = 1ms;
 // Bulk work is charged once for each turn_budget that point requests wait, up to this many times.
 // That leaves it 1.5% of an overloaded loop.
 constexpr Duration::rep max_bulk_cost_factor = 16;
+// A timer that is due later than this is probably a timeout, which rarely fires.
+constexpr Duration min_distant_timer_delay = 20ms;
 // Most of a typical coroutine frame, which leaves the CPU's cache while it waits for a reply.
 constexpr std::size_t prefetched_frame_bytes = 896;
 
@@ -37,6 +39,7 @@ void Scheduler::suspend_task(Waiter& waiter, std::coroutine_handle<> handle) {
 
 void Scheduler::wake(Waiter& waiter) {
   waiter.unlink();
+  waiter.distant_timer_hook.unlink();
   waiter.timer_hook.unlink();
   waiter.ready_time = time_;
   // The other classes' tasks are long, so their wake-ups could starve new work.
@@ -48,6 +51,28 @@ void Scheduler::wake_last(Waiter& waiter) {
   waiter.unlink();
   waiter.ready_time = time_;
   ready_[waiter.context.work_class].push_back(waiter);
+}
+
+void Scheduler::add_timer(Waiter& waiter) {
+  if (waiter.deadline < time_ + min_distant_timer_delay) {
+    timers_.insert(waiter);
+    return;
+  }
+  distant_timer_bound_ =
+      distant_timers_.empty() ? waiter.deadline : std::min(distant_timer_bound_, waiter.deadline);
+  distant_timers_.push_back(waiter);
+}
+
+void Scheduler::fire_timers(MonotonicTime now) {
+  if (distant_timer_bound_ <= now) {
+    distant_timer_bound_ = no_deadline;
+    distant_timers_.clear_and_dispose([this](Waiter* waiter) { timers_.insert(*waiter); });
+  }
+  while (!timers_.empty() && timers_.begin()->deadline <= now) {
+    Waiter& waiter = *timers_.begin();
+    waiter.timed_out = true;
+    wake(waiter);
+  }
 }
 
 void Scheduler::run_inline(std::coroutine_handle<> handle, const TaskContext& context) {
@@ -105,11 +130,7 @@ void Scheduler::begin_turn() {
 
 void Scheduler::run_urgent_tasks(MonotonicTime now) {
   advance_time();
-  while (!timers_.empty() && timers_.begin()->deadline <= now) {
-    Waiter& waiter = *timers_.begin();
-    waiter.timed_out = true;
-    wake(waiter);
-  }
+  fire_timers(now);
   while (!next_turn_.empty()) wake_last(next_turn_.front());
   // Input callbacks may have used the budget, but must not keep the tasks from running.
   if (is_turn_exhausted()) budget_start_time_ = time_;
@@ -151,7 +172,8 @@ SchedulerStatistics Scheduler::take_statistics() {
 
 MonotonicTime Scheduler::get_next_deadline() const {
   if (has_ready_task() || !end_of_turn_.empty() || !next_turn_.empty()) return MonotonicTime::min();
-  return timers_.empty() ? no_deadline : timers_.begin()->deadline;
+  return std::min(timers_.empty() ? no_deadline : timers_.begin()->deadline,
+                  distant_timers_.empty() ? no_deadline : distant_timer_bound_);
 }
 
 bool Scheduler::has_ready_task(WorkClass work_class) const {

@@ -40,9 +40,11 @@ struct Waiter : ListHook<> {
   TaskContext context;
   // When it entered a ready queue.
   MonotonicTime ready_time;
-  boost::intrusive::set_member_hook<AutoUnlink> timer_hook;
   MonotonicTime deadline = no_deadline;
   bool timed_out = false;
+  // At most one of them is linked.
+  boost::intrusive::list_member_hook<AutoUnlink> distant_timer_hook;
+  boost::intrusive::set_member_hook<AutoUnlink> timer_hook;
 };
 using WaiterList = IntrusiveList<Waiter>;
 
@@ -83,7 +85,7 @@ class Scheduler {
   // Makes `waiter` ready behind all ready tasks of its class.
   void wake_last(Waiter& waiter);
   // Wakes `waiter`, with timed_out set, at waiter.deadline.
-  void add_timer(Waiter& waiter) { timers_.insert(waiter); }
+  void add_timer(Waiter& waiter);
   void wake_at_end_of_turn(Waiter& waiter) { end_of_turn_.push_back(waiter); }
   void wake_in_next_turn(Waiter& waiter) { next_turn_.push_back(waiter); }
   // Runs a new task until its first suspension.
@@ -92,6 +94,8 @@ class Scheduler {
   // That of the running task, or the default outside tasks.
   const TaskContext& get_context() const { return context_; }
   void set_context(const TaskContext& context);
+  // Keeps the running request in its class.
+  void prevent_demotion() { context_.is_request = false; }
   // Counts the work, and returns whether the running task has used its quantum since it resumed.
   bool should_yield(std::uint64_t work_unit_count);
   // Whether new work of `work_class` has to wait: it would overtake earlier work of its class,
@@ -134,11 +138,15 @@ class Scheduler {
  private:
   using TimerHook =
       boost::intrusive::member_hook<Waiter, decltype(Waiter::timer_hook), &Waiter::timer_hook>;
+  using DistantTimerHook =
+      boost::intrusive::member_hook<Waiter, decltype(Waiter::distant_timer_hook),
+                                    &Waiter::distant_timer_hook>;
 
   void record_queue_delay(WorkClass work_class, Duration delay) {
     Duration& max_delay = statistics_.max_queue_delays[work_class];
     max_delay = std::max(max_delay, delay);
   }
+  void fire_timers(MonotonicTime now);
   bool has_ready_task() const;
   bool is_turn_exhausted() const;
   void run_ready_tasks(WorkClass first_class, WorkClass last_class, MonotonicTime deadline);
@@ -171,6 +179,11 @@ class Scheduler {
   WaiterList next_turn_;
   boost::intrusive::multiset<Waiter, TimerHook, boost::intrusive::constant_time_size<false>>
       timers_;
+  // Most timeouts are cancelled long before they are due, so they are not ordered until
+  // distant_timer_bound_, which none of their deadlines precedes.
+  boost::intrusive::list<Waiter, DistantTimerHook, boost::intrusive::constant_time_size<false>>
+      distant_timers_;
+  MonotonicTime distant_timer_bound_ = no_deadline;
   Duration total_lag_{};
   Duration long_task_time_{};
   SchedulerStatistics statistics_;

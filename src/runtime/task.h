@@ -8,6 +8,9 @@
 
 namespace waybill {
 
+template <typename T>
+class Step;
+
 namespace task_internal {
 
 struct PromiseBase {
@@ -70,6 +73,8 @@ class [[nodiscard]] Task {
   auto operator co_await() const noexcept { return Awaiter{handle_}; }
 
  private:
+  friend class Step<T>;
+
   using Handle = std::coroutine_handle<promise_type>;
 
   // Runs the child as an ordinary call. Unlike symmetric transfer, this keeps the stack bounded in
