@@ -1,5 +1,7 @@
 #include "simulation/process.h"
 
+#include <array>
+
 #include "replication/replica.h"
 #include "storage/memory_engine.h"
 #include "storage/store/store.h"
@@ -10,6 +12,9 @@ void Process::start() {
   if (is_running() || is_retired_) return;
   kill();
   runtime_.emplace(world_, get_name());
+  constexpr std::array<std::uint8_t, 4> slow_path_percents = {0, 0, 5, 40};
+  runtime_->set_slow_path_percent(
+      slow_path_percents[runtime_->generate_random_below(slow_path_percents.size())]);
   Result<std::unique_ptr<node::Node>> node = node::Node::create(
       *runtime_, settings_, storage::make_memory_engine_factory(runtime_->get_file_system()));
   if (node.ok()) {
