@@ -163,9 +163,10 @@ KeySelection select_conjunction(const MatchNode& filter,
 
 }  // namespace
 
-std::optional<PointKey> select_point_key(DocumentView filter, const ShardKeyPattern& pattern) {
+std::optional<PointKey> select_point_key(DocumentView filter, const ShardKeyPattern& pattern,
+                                         std::string buffer) {
   const std::span<const ShardKeyPattern::KeyField> fields = pattern.get_fields();
-  PointKey point{.is_document_key = pattern.includes_ranged_id()};
+  PointKey point{.key = std::move(buffer), .is_document_key = pattern.includes_ranged_id()};
   std::size_t equality_count = 0;
   bool is_implied = false;
   for (std::size_t index = 0; index < fields.size(); ++index) {

@@ -25,9 +25,10 @@ struct PointKey {
 };
 
 // The fast path: returns the one key of a filter whose top-level equalities (a value, or $eq, also
-// inside $and) fix every field of the shard key.
+// inside $and) fix every field of the shard key. The key reuses the memory of the empty `buffer`.
 std::optional<PointKey> select_point_key(DocumentView filter,
-                                         const document::ShardKeyPattern& pattern);
+                                         const document::ShardKeyPattern& pattern,
+                                         std::string buffer = {});
 
 struct KeySelection {
   // An interval set in the space of document keys that holds every matching document. Empty if no

@@ -32,6 +32,11 @@ bool is_role_refusal(ErrorCode code) {
          code == ErrorCode::follower_lagging;
 }
 
+bool is_for_primary(ReplicaSetClient::Policy policy) {
+  using Policy = ReplicaSetClient::Policy;
+  return policy == Policy::primary || policy == Policy::primary_idempotent;
+}
+
 Error merge_outcome(Error error, bool outcome_unknown) {
   error.outcome_unknown |= outcome_unknown;
   return error;
@@ -42,11 +47,11 @@ Error merge_outcome(Error error, bool outcome_unknown) {
 ReplicaSetClient::ReplicaSetClient(Runtime& runtime, rpc::Client& client, ReplicaSet replica_set,
                                    ClientOptions options)
     : runtime_(runtime),
-      client_(client),
-      options_(options),
       next_follower_index_(runtime.generate_random()),
       attempts_until_connect_(attempts_per_connect / 4 +
                               next_follower_index_ % attempts_per_connect),
+      options_(options),
+      client_(client),
       probes_(runtime, WorkClass::point) {
   replica_set_.set_id(replica_set.id());
   adopt_members(std::move(replica_set));
@@ -67,7 +72,10 @@ void ReplicaSetClient::expect_set_id(std::uint64_t set_id) {
     primary_term_ = Term{};
   }
   replica_set_.set_id(set_id);
-  for (const MemberPointer& member : members_) member->peer.set_id = set_id;
+  for (const MemberPointer& member : members_) {
+    member->peer.set_id = set_id;
+    member->connection = nullptr;
+  }
 }
 
 bool ReplicaSetClient::is_failing_over() const {
@@ -109,11 +117,24 @@ bool ReplicaSetClient::is_check_due(const MemberState& member, MonotonicTime now
   return now >= member.check_start_time + options_.discovery_delay / 2;
 }
 
-Task<Status> ReplicaSetClient::dispatch_call(Call& call, MonotonicTime deadline, Policy policy) {
-  if (policy == Policy::follower || policy == Policy::any_member || policy == Policy::nearest) {
-    return call_each_member(call, policy);
+bool ReplicaSetClient::start_call(Call& call) {
+  CallOptions& options = call.options;
+  options.search_deadline = std::min(options.deadline, options.search_deadline);
+  return primary_ && is_for_primary(options.policy) && !start_attempt(call, primary_).is_finished;
+}
+
+bool ReplicaSetClient::accept_answer(const Call& call) const {
+  if (!call.attempt || !call.attempt->pending.is_finished || !call.attempt->pending.status.ok()) {
+    return false;
   }
-  return call_until_answered(call, deadline, policy == Policy::primary_idempotent);
+  record_answer(*call.attempt);
+  return true;
+}
+
+Task<Status> ReplicaSetClient::finish_call(Call& call) {
+  const Policy policy = call.options.policy;
+  if (!is_for_primary(policy)) return call_each_member(call, policy);
+  return call_until_answered(call, call.options.deadline, policy == Policy::primary_idempotent);
 }
 
 Task<Status> ReplicaSetClient::call_until_answered(Call& call, MonotonicTime deadline,
@@ -122,7 +143,7 @@ Task<Status> ReplicaSetClient::call_until_answered(Call& call, MonotonicTime dea
   std::string previous_failure;
   for (int failure_count = 0;; ++failure_count) {
     if (!call.attempt && !primary_) {
-      Status found = co_await discover_primary(call.search_deadline);
+      Status found = co_await discover_primary(call.options.search_deadline);
       if (!found.ok()) co_return merge_outcome(std::move(found).error(), outcome_unknown);
     }
     if (!call.attempt) start_attempt(call, primary_);
@@ -146,10 +167,10 @@ Task<Status> ReplicaSetClient::call_until_answered(Call& call, MonotonicTime dea
     observe_refusal(*member, error);
     if (outcome_unknown && !is_idempotent) co_return error;
     if (failure_count > 1) {
-      co_await sleep_until(runtime_, std::min(call.search_deadline,
+      co_await sleep_until(runtime_, std::min(call.options.search_deadline,
                                               runtime_.get_deadline_after(options_.retry_delay)));
     }
-    if (runtime_.get_monotonic_time() >= call.search_deadline) {
+    if (runtime_.get_monotonic_time() >= call.options.search_deadline) {
       error.code = ErrorCode::timeout;
       error.detail.clear();
       co_return error;
@@ -232,13 +253,15 @@ std::size_t ReplicaSetClient::partition_nearest(std::vector<MemberPointer>& memb
 rpc::Client::PendingCall& ReplicaSetClient::start_attempt(Call& call, MemberPointer member) {
   Attempt& attempt = call.attempt.emplace(runtime_, call.reply);
   member->attempts.push_back(attempt);
+  if (member->connection == nullptr) member->connection = client_.get_connection(member->peer);
   attempt.member = std::move(member);
   attempt.term = primary_term_;
-  attempt.start_time = runtime_.get_monotonic_time();
+  attempt.start_time = runtime_.get_scheduler().get_recent_time();
   attempt.pending.may_borrow_request = true;
-  attempt.pending.admission = call.admission;
-  client_.start_call(attempt.pending, call.method, attempt.member->peer, call.request,
-                     call.deadline);
+  attempt.pending.admission = call.options.admission;
+  attempt.pending.reply_reader = call.reply_reader;
+  rpc::Client::start_call(attempt.pending, call.method, attempt.member->connection, call.request,
+                          call.options.deadline);
   if (--attempts_until_connect_ == 0) connect_next_follower();
   return attempt.pending;
 }

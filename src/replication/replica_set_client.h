@@ -35,7 +35,42 @@ inline constexpr std::array request_kinds = {RequestKind::read, RequestKind::wri
 // or with wrong_peer if all of them belong to another cluster or to a set with another identifier.
 // Errors other than role refusals and transport failures are the handler's and pass through.
 class ReplicaSetClient {
+  struct MemberState;
+  using MemberPointer = std::shared_ptr<MemberState>;
+
+  // A request that has been sent to one member.
+  struct Attempt : ListHook<> {
+    Attempt(Runtime& runtime, google::protobuf::MessageLite& reply) : pending(runtime, reply) {}
+
+    rpc::Client::PendingCall pending;
+    MemberPointer member;
+    // primary_term_ when it was sent.
+    Term term{};
+    MonotonicTime start_time;
+  };
+
  public:
+  // The members that a call tries; see the call_ method of the same name.
+  enum class Policy : std::uint8_t { primary, primary_idempotent, follower, any_member, nearest };
+
+  struct CallOptions {
+    Policy policy = Policy::primary;
+    rpc::Admission admission;
+    MonotonicTime deadline;
+    // See call_primary.
+    MonotonicTime search_deadline = no_deadline;
+  };
+
+  // A request and its reply, without their types. Destroying it cancels the request.
+  struct Call {
+    rpc::MethodDescriptor method;
+    const google::protobuf::MessageLite& request;
+    google::protobuf::MessageLite& reply;
+    CallOptions options;
+    rpc::ReplyReader* reply_reader = nullptr;
+    std::optional<Attempt> attempt;
+  };
+
   ReplicaSetClient(Runtime& runtime, rpc::Client& client, ReplicaSet replica_set,
                    ClientOptions options = {});
 
@@ -50,7 +85,7 @@ class ReplicaSetClient {
                                    MonotonicTime deadline,
                                    MonotonicTime search_deadline = no_deadline,
                                    rpc::Admission admission = {}) {
-    return run_call(method, request, deadline, Policy::primary, admission, search_deadline);
+    return run_call(method, request, {Policy::primary, admission, deadline, search_deadline});
   }
 
   // For idempotent requests: also repeats after an unknown outcome. The final error keeps
@@ -59,7 +94,7 @@ class ReplicaSetClient {
   Task<Result<Reply>> call_primary_idempotent(rpc::Method<Request, Reply> method,
                                               const std::type_identity_t<Request>& request,
                                               MonotonicTime deadline) {
-    return run_call(method, request, deadline, Policy::primary_idempotent);
+    return run_call(method, request, {Policy::primary_idempotent, {}, deadline});
   }
 
   // For reads: tries each member that is not known to be the primary once, and returns the first
@@ -68,7 +103,7 @@ class ReplicaSetClient {
   Task<Result<Reply>> call_follower(rpc::Method<Request, Reply> method,
                                     const std::type_identity_t<Request>& request,
                                     MonotonicTime deadline, rpc::Admission admission = {}) {
-    return run_call(method, request, deadline, Policy::follower, admission);
+    return run_call(method, request, {Policy::follower, admission, deadline});
   }
 
   // As call_follower, but tries the primary last, and fails with the last member's error.
@@ -76,7 +111,7 @@ class ReplicaSetClient {
   Task<Result<Reply>> call_any_member(rpc::Method<Request, Reply> method,
                                       const std::type_identity_t<Request>& request,
                                       MonotonicTime deadline, rpc::Admission admission = {}) {
-    return run_call(method, request, deadline, Policy::any_member, admission);
+    return run_call(method, request, {Policy::any_member, admission, deadline});
   }
 
   // As call_any_member, but first tries the members, primary or not, whose round trip is within
@@ -85,8 +120,25 @@ class ReplicaSetClient {
   Task<Result<Reply>> call_nearest_member(rpc::Method<Request, Reply> method,
                                           const std::type_identity_t<Request>& request,
                                           MonotonicTime deadline, rpc::Admission admission = {}) {
-    return run_call(method, request, deadline, Policy::nearest, admission);
+    return run_call(method, request, {Policy::nearest, admission, deadline});
   }
+
+  // The steps of those methods, of which a prompt answer needs no coroutine:
+  //
+  //   if (client.start_call(call)) co_await
+  //   call.attempt->pending.finished.wait(get_check_time(call)); if (!client.accept_answer(call))
+  //   status = co_await client.finish_call(call);
+  //
+  // start_call returns true if it has sent the request, which requires a known member to send it
+  // to.
+  bool start_call(Call& call);
+  // The wait for that request may end at any time, but must end by this one.
+  MonotonicTime get_check_time(const Call& call) const {
+    return std::min(call.options.deadline, get_check_time(*call.attempt, true));
+  }
+  // Returns true if the call has succeeded.
+  bool accept_answer(const Call& call) const;
+  Task<Status> finish_call(Call& call);
 
   // True while a majority of the members answers this client's discovery requests, and no primary
   // does. Those members then elect another primary, or the silent one hands over to them.
@@ -116,13 +168,23 @@ class ReplicaSetClient {
   void expect_set_id(std::uint64_t set_id);
 
  private:
-  enum class Policy : std::uint8_t { primary, primary_idempotent, follower, any_member, nearest };
-
-  struct Attempt;
   struct MemberState {
-    rpc::Peer peer;
+    // Every call uses the fields down to admitted_percent_expiry.
+    // That of `peer`, or null until it is needed.
+    rpc::Client::ConnectionHandle connection = nullptr;
     // The attempts sent since a call last abandoned this member as a former primary.
     IntrusiveList<Attempt> attempts;
+    // When it last answered a call that was older than half of discovery_delay.
+    MonotonicTime late_answer_time = MonotonicTime::min();
+    // When it last answered a check or a probe, as a healthy primary if it is primary_.
+    MonotonicTime confirmation_time = MonotonicTime::min();
+    // How long its last check took, lowered by the calls that it has answered sooner since.
+    Duration response_delay{};
+    // As its last answer stated it.
+    std::uint8_t admitted_percent = rpc::all_percent;
+    MonotonicTime admitted_percent_expiry;
+
+    rpc::Peer peer;
     bool is_probing = false;
     bool is_polling = false;
     bool is_checking = false;
@@ -136,44 +198,12 @@ class ReplicaSetClient {
     Duration probe_duration{};
     // When it last answered a discovery request.
     MonotonicTime discovery_answer_time = MonotonicTime::min();
-    // When it last answered a call that was older than half of discovery_delay.
-    MonotonicTime late_answer_time = MonotonicTime::min();
-    // When it last answered a check or a probe, as a healthy primary if it is primary_.
-    MonotonicTime confirmation_time = MonotonicTime::min();
     MonotonicTime check_start_time = MonotonicTime::min();
-    // How long its last check took, lowered by the calls that it has answered sooner since.
-    Duration response_delay{};
-    // As its last answer stated it.
-    std::uint8_t admitted_percent = rpc::all_percent;
-    MonotonicTime admitted_percent_expiry;
     // Follower reads try other members first until then.
     MonotonicTime avoid_until{};
     // Of the last check_member, which is repeated after round_trip_expiry for nearest reads.
     std::optional<Duration> round_trip;
     MonotonicTime round_trip_expiry = MonotonicTime::min();
-  };
-  using MemberPointer = std::shared_ptr<MemberState>;
-
-  // A request that has been sent to one member.
-  struct Attempt : ListHook<> {
-    Attempt(Runtime& runtime, google::protobuf::MessageLite& reply) : pending(runtime, reply) {}
-
-    rpc::Client::PendingCall pending;
-    MemberPointer member;
-    // primary_term_ when it was sent.
-    Term term{};
-    MonotonicTime start_time;
-  };
-
-  // A request and its reply, without their types.
-  struct Call {
-    const rpc::MethodDescriptor& method;
-    const google::protobuf::MessageLite& request;
-    google::protobuf::MessageLite& reply;
-    MonotonicTime deadline;
-    MonotonicTime search_deadline;
-    rpc::Admission admission;
-    std::optional<Attempt> attempt;
   };
 
   // A call that waits for discovery. The members are probed while any exists.
@@ -184,22 +214,11 @@ class ReplicaSetClient {
 
   template <typename Request, typename Reply>
   Task<Result<Reply>> run_call(rpc::Method<Request, Reply> method, const Request& request,
-                               MonotonicTime deadline, Policy policy, rpc::Admission admission = {},
-                               MonotonicTime search_deadline = no_deadline) {
+                               CallOptions options) {
     Reply reply;
-    Call call{method, request, reply, deadline, std::min(deadline, search_deadline), admission};
-    // A known primary that answers promptly costs no further coroutine and one timer.
-    if (primary_ && (policy == Policy::primary || policy == Policy::primary_idempotent)) {
-      rpc::Client::PendingCall& pending = start_attempt(call, primary_);
-      if (!pending.is_finished) {
-        co_await pending.finished.wait(std::min(deadline, get_check_time(*call.attempt, true)));
-      }
-      if (pending.is_finished && pending.status.ok()) {
-        record_answer(*call.attempt);
-        co_return std::move(reply);
-      }
-    }
-    CO_RETURN_IF_ERROR(co_await dispatch_call(call, deadline, policy));
+    Call call{method, request, reply, options};
+    if (start_call(call)) co_await call.attempt->pending.finished.wait(get_check_time(call));
+    if (!accept_answer(call)) CO_RETURN_IF_ERROR(co_await finish_call(call));
     co_return std::move(reply);
   }
 
@@ -208,7 +227,6 @@ class ReplicaSetClient {
   // is only busy, and questions would add to its load.
   MonotonicTime get_check_time(const Attempt& attempt, bool requires_primary) const;
   void record_answer(const Attempt& attempt) const;
-  Task<Status> dispatch_call(Call& call, MonotonicTime deadline, Policy policy);
   Task<Status> call_until_answered(Call& call, MonotonicTime deadline, bool is_idempotent);
   Task<Status> call_each_member(Call& call, Policy policy);
   // Moves the nearest of `members` to the front and returns their count.
@@ -243,21 +261,22 @@ class ReplicaSetClient {
   // Adds why a member did not answer discovery. Returns wrong_peer instead if all of them did so.
   Error add_cause(Error error) const;
 
+  // Every call uses the fields down to options_.
   Runtime& runtime_;
-  rpc::Client& client_;
+  // Null after it failed. While primary_term_ is zero it is only a guess.
+  MemberPointer primary_;
+  Term primary_term_{};
+  std::size_t next_follower_index_;
+  // Starts at a random value, so that the clients of one set do not all connect at once.
+  std::size_t attempts_until_connect_;
   ClientOptions options_;
+  rpc::Client& client_;
   ReplicaSet replica_set_;
   std::vector<MemberPointer> members_;
   bool follows_members_ = false;
   // See FindPrimaryRequest::known_members.
   std::optional<ReplicaSet> known_members_;
-  // Null after it failed. While primary_term_ is zero it is only a guess.
-  MemberPointer primary_;
-  Term primary_term_{};
   std::array<MonotonicTime, request_kinds.size()> progress_times_{};
-  std::size_t next_follower_index_;
-  // Starts at a random value, so that the clients of one set do not all connect at once.
-  std::size_t attempts_until_connect_;
   std::size_t next_connect_index_ = 0;
   IntrusiveList<Watcher> watchers_;
   TaskGroup probes_;

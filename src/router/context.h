@@ -70,12 +70,15 @@ struct CommandAdmission {
 
 // One command in execution.
 struct Context {
-  Context(Services& router_services, ConnectionState& connection_state)
+  // The reply follows the bytes of `reply_frame`.
+  Context(Services& router_services, ConnectionState& connection_state,
+          std::string reply_frame = {})
       : services(router_services),
         connection(connection_state),
-        start_time(services.runtime.get_monotonic_time()),
+        start_time(services.runtime.get_scheduler().get_recent_time()),
         interrupted(services.runtime),
-        query_memory(services.running_query_bytes, services.options.max_running_query_bytes) {}
+        query_memory(services.running_query_bytes, services.options.max_running_query_bytes),
+        reply(std::move(reply_frame)) {}
 
   // Returns the deadline of work that starts at `now`: maxTimeMS bounds the whole command, and
   // request_timeout, or a write's lower wtimeout, each step of a command without it.
@@ -98,6 +101,7 @@ struct Context {
   void interrupt(std::string_view cause) {
     interruption_cause = cause;
     interrupted.notify_all();
+    if (awaited_condition != nullptr) awaited_condition->notify_all();
   }
 
   std::string format_shape() const {
@@ -114,6 +118,9 @@ struct Context {
   // False for an unacknowledged write, which continues after its client has gone.
   bool expects_reply = true;
   Condition interrupted;
+  // Set while the command's Operation waits for a condition, instead of `interrupted`.
+  Condition* awaited_condition = nullptr;
+  // Empty until the command is interrupted.
   std::string_view interruption_cause;
   CommandAdmission admission;
   OperationProfile profile;

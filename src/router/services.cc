@@ -3,6 +3,7 @@
 #include "document/value.h"
 #include "messages/config_methods.h"
 #include "router/changes/change_feed.h"
+#include "router/protocol/command_runner.h"
 #include "router/protocol/connection.h"
 
 namespace waybill::router {

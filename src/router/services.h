@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <vector>
 
 #include "document/bson.h"
 #include "replication/replica_set_client.h"
@@ -14,6 +15,7 @@
 #include "router/operations/peer_routers.h"
 #include "router/options.h"
 #include "router/protocol/buffer_budget.h"
+#include "router/protocol/buffer_pool.h"
 #include "router/protocol/command_monitor.h"
 #include "router/protocol/connection_limiter.h"
 #include "router/protocol/fail_point.h"
@@ -32,6 +34,7 @@
 namespace waybill::router {
 
 class ChangeFeed;
+class CommandRunner;
 class Connection;
 
 enum class Lifecycle : std::uint8_t {
@@ -85,6 +88,10 @@ struct Services {
   FailPoint fail_point;
   CommandMonitor monitor;
   BufferBudget buffer_budget;
+  BufferPool request_buffers;
+  BufferPool reply_buffers;
+  // The most recently used is last.
+  std::vector<std::unique_ptr<CommandRunner>> idle_runners;
   ConnectionLimiter connection_limiter;
   RequestBacklog request_backlog{runtime};
   RefusalPacer refusal_pacer{runtime};

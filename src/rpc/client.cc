@@ -34,7 +34,7 @@ class Client::Connection final : StreamHandler {
   ~Connection() { close_stream(make_error(ErrorCode::cancelled, "the client was destroyed")); }
 
   Status send_request(PendingCall& call, const google::protobuf::MessageLite& request) {
-    const MonotonicTime now = runtime_.get_monotonic_time();
+    const MonotonicTime now = runtime_.get_scheduler().get_recent_time();
     close_silent_stream(now);
     if (!stream_) RETURN_IF_ERROR(open_stream());
     FrameHeader header{FrameKind::request, call.method.id, last_call_id_ + 1,
@@ -60,12 +60,16 @@ class Client::Connection final : StreamHandler {
     call.id = ++last_call_id_;
     call.connection = this;
     calls_.push_back(call);
-    calls_by_id_.emplace(call.id, &call);
+    if (unindexed_call_ == nullptr) {
+      unindexed_call_ = &call;
+    } else {
+      calls_by_id_.emplace(call.id, &call);
+    }
     return {};
   }
 
   void abandon_call(PendingCall& call) {
-    calls_by_id_.erase(call.id);
+    remove_from_index(call);
     // A control request is often a notification, whose caller does not wait for the reply.
     if (call.method.work_class != WorkClass::control && !writer_->withdraw_frame(call.id)) {
       std::ignore = send_frame({FrameKind::cancel, 0, call.id}, nullptr);
@@ -133,7 +137,7 @@ class Client::Connection final : StreamHandler {
 
   void finish_call(PendingCall& call, Status status) {
     if (call.is_request_borrowed) writer_->withdraw_frame(call.id);
-    calls_by_id_.erase(call.id);
+    remove_from_index(call);
     call.unlink();
     call.connection = nullptr;
     call.status = std::move(status);
@@ -157,7 +161,16 @@ class Client::Connection final : StreamHandler {
     fail_calls(error);
   }
 
+  void remove_from_index(const PendingCall& call) {
+    if (&call == unindexed_call_) {
+      unindexed_call_ = nullptr;
+    } else {
+      calls_by_id_.erase(call.id);
+    }
+  }
+
   PendingCall* find_call(std::uint64_t call_id) const {
+    if (unindexed_call_ != nullptr && unindexed_call_->id == call_id) return unindexed_call_;
     const auto found = calls_by_id_.find(call_id);
     return found == calls_by_id_.end() ? nullptr : found->second;
   }
@@ -171,8 +184,10 @@ class Client::Connection final : StreamHandler {
     call->admitted_percent = load.admitted_percent;
     if (frame.header.kind == FrameKind::error)
       return finish_call(*call, parse_error_body(frame.body));
-    finish_call(*call,
-                parse_body(frame.body, call->reply) ? Status() : make_malformed_reply_error());
+    const bool is_read =
+        (call->reply_reader != nullptr && call->reply_reader->read_reply(frame.body)) ||
+        parse_body(frame.body, call->reply);
+    finish_call(*call, is_read ? Status() : make_malformed_reply_error());
   }
 
   Task<> parse_large_reply(MessagePointer empty_reply, AssembledFrame assembled) {
@@ -301,22 +316,26 @@ class Client::Connection final : StreamHandler {
 
   void handle_close(const Error& error) override { close_stream(error); }
 
+  // Every call uses the fields down to assembler_.
   Client& client_;
   Runtime& runtime_;
-  Peer peer_;
   std::unique_ptr<Stream> stream_;
+  IntrusiveList<PendingCall> calls_;
+  // One of calls_, or null. The others are in calls_by_id_. With many peers, a connection rarely
+  // has a second call.
+  PendingCall* unindexed_call_ = nullptr;
+  std::uint64_t last_call_id_ = 0;
+  std::uint16_t version_ = client_.identity_.versions.oldest;
+  MonotonicTime last_input_time_;
+  // Set while a ping is unanswered and nothing else has arrived.
+  std::optional<MonotonicTime> ping_deadline_;
   // Set while stream_ is.
   std::optional<FrameWriter> writer_;
   FrameAssembler assembler_;
-  std::uint16_t version_ = client_.identity_.versions.oldest;
-  MonotonicTime open_time_;
-  MonotonicTime last_input_time_;
-  MonotonicTime credit_time_ = MonotonicTime::min();
-  IntrusiveList<PendingCall> calls_;
   absl::flat_hash_map<std::uint64_t, PendingCall*> calls_by_id_;
-  std::uint64_t last_call_id_ = 0;
-  // Set while a ping is unanswered and nothing else has arrived.
-  std::optional<MonotonicTime> ping_deadline_;
+  Peer peer_;
+  MonotonicTime open_time_;
+  MonotonicTime credit_time_ = MonotonicTime::min();
   MonotonicTime next_verification_time_ = MonotonicTime::min();
   TaskGroup parsing_tasks_;
 };
@@ -365,12 +384,17 @@ MonotonicTime Client::get_credit_time(const Peer& peer) const {
   return found == connections_.end() ? MonotonicTime::min() : found->second->get_credit_time();
 }
 
-void Client::start_call(PendingCall& pending, const MethodDescriptor& method, const Peer& peer,
-                        const google::protobuf::MessageLite& request, MonotonicTime deadline) {
-  pending.method = method;
-  pending.deadline = deadline;
+Client::ConnectionHandle Client::get_connection(const Peer& peer) {
   std::unique_ptr<Connection>& connection = connections_[peer];
   if (!connection) connection = std::make_unique<Connection>(*this, peer);
+  return connection.get();
+}
+
+void Client::start_call(PendingCall& pending, const MethodDescriptor& method,
+                        ConnectionHandle connection, const google::protobuf::MessageLite& request,
+                        MonotonicTime deadline) {
+  pending.method = method;
+  pending.deadline = deadline;
   pending.status = connection->send_request(pending, request);
   pending.is_finished = !pending.status.ok();
 }

@@ -23,12 +23,26 @@ struct ClientOptions {
   Duration silence_timeout = 1s;
 };
 
+// Reads a reply where it was received, which saves the copy into a message.
+class ReplyReader {
+ public:
+  // `body` is valid only during the call. Returns false to have it parsed into the reply message.
+  // It is not called for a reply that is parsed in the background.
+  virtual bool read_reply(std::string_view body) = 0;
+
+ protected:
+  ~ReplyReader() = default;
+};
+
 // Calls other nodes over one lazily opened, multiplexed connection per peer. Requests and replies
 // may be lost, delayed, duplicated or reordered. The Client must outlive its calls.
 class Client {
   class Connection;
 
  public:
+  // A peer's connection, which lasts as long as the Client. Its stream is opened on demand.
+  using ConnectionHandle = Connection*;
+
   // One request in flight. Destroying it cancels the request: see Cancellation.
   struct PendingCall : ListHook<> {
     PendingCall(Runtime& runtime, google::protobuf::MessageLite& reply_message)
@@ -45,6 +59,8 @@ class Client {
     void verify_delivery() const;
 
     google::protobuf::MessageLite& reply;
+    // Optional. Set it before start_call.
+    ReplyReader* reply_reader = nullptr;
     Condition finished;
     // Null once finished.
     Connection* connection = nullptr;
@@ -116,7 +132,14 @@ class Client {
   // The steps of call(), for a caller that waits for other events too. `request` is not used later,
   // except under PendingCall::may_borrow_request.
   void start_call(PendingCall& pending, const MethodDescriptor& method, const Peer& peer,
-                  const google::protobuf::MessageLite& request, MonotonicTime deadline);
+                  const google::protobuf::MessageLite& request, MonotonicTime deadline) {
+    start_call(pending, method, get_connection(peer), request, deadline);
+  }
+  // A frequent caller keeps the result of get_connection, which is a search by the peer's strings.
+  ConnectionHandle get_connection(const Peer& peer);
+  static void start_call(PendingCall& pending, const MethodDescriptor& method,
+                         ConnectionHandle connection, const google::protobuf::MessageLite& request,
+                         MonotonicTime deadline);
 
  private:
   Runtime& runtime_;

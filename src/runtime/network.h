@@ -74,9 +74,9 @@ class Stream {
     request_flush();
     return output_;
   }
-  // Frees the output buffer if it is empty.
-  void release_output_buffer() {
-    if (output_.empty()) output_.shrink_to_fit();
+  // Returns the memory of the output buffer, unless that holds output.
+  std::string release_output_buffer() {
+    return output_.empty() ? std::move(output_) : std::string();
   }
   void write(std::string_view bytes) { get_output_buffer().append(bytes); }
   // Like write, but a large string is passed to the kernel without a copy.
@@ -126,6 +126,7 @@ class Stream {
   // Must arrange for a later deliver_data({}), and for reading to continue.
   virtual void request_delivery() = 0;
 
+  const StreamHandler* get_handler() const { return handler_; }
   // Each invokes the handler. The result is false if the handler destroyed the stream.
   bool deliver_data(std::string_view data);
   std::string deliver_plain_text(std::string_view input) {

@@ -1,1 +1,1 @@
-waybill_library(wire DEPENDS base runtime document)
+waybill_library(wire DEPENDS base runtime document LINKS external::absl)

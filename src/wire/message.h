@@ -1,9 +1,10 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <cstdint>
 #include <string>
 #include <string_view>
-#include <vector>
 
 #include "base/result.h"
 
@@ -37,7 +38,7 @@ struct Message {
   // Zero for OP_QUERY.
   std::uint32_t flags = 0;
   std::string_view body;
-  std::vector<DocumentSequence> sequences;
+  absl::InlinedVector<DocumentSequence, 1> sequences;
   // Only for OP_QUERY, such as "admin.$cmd".
   std::string_view query_namespace;
 };

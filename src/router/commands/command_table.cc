@@ -25,13 +25,18 @@ Task<Status> change_catalog(Context& context) {
   return run_catalog_command(context, handler);
 }
 
+template <OperationFactory create_operation>
+constexpr Command make_command(std::string_view name, Privilege privilege, CommandTrait traits) {
+  return {name, run_as_task<create_operation>, privilege, traits, create_operation};
+}
+
 // Searched in order, so the most frequent commands come first.
 constexpr std::array commands = std::to_array<Command>({
-    {"find", run_find, Privilege::read, collection | document_read},
-    {"update", run_update, Privilege::write, document_write},
-    {"insert", run_insert, Privilege::write, document_write},
-    {"delete", run_delete, Privilege::write, document_write},
-    {"findAndModify", run_find_and_modify, Privilege::write, document_write},
+    make_command<create_find>("find", Privilege::read, collection | document_read),
+    make_command<create_update>("update", Privilege::write, document_write),
+    make_command<create_insert>("insert", Privilege::write, document_write),
+    make_command<create_delete>("delete", Privilege::write, document_write),
+    make_command<create_find_and_modify>("findAndModify", Privilege::write, document_write),
     // Requires the privileges of the command that opened the cursor.
     {"getMore", run_get_more, Privilege::authenticated, document_read},
     {"killCursors", run_kill_cursors, Privilege::authenticated, document_read},

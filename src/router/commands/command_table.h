@@ -11,6 +11,8 @@
 namespace waybill::router {
 
 struct Context;
+class Operation;
+class OperationStorage;
 
 enum class CommandTrait : std::uint16_t {
   none = 0,
@@ -41,6 +43,8 @@ struct Command {
   CommandHandler handler;
   security::Privilege privilege;
   CommandTrait traits = CommandTrait::none;
+  // Only for the most frequent commands: does the same as `handler` without a coroutine.
+  Operation& (*create_operation)(Context& context, OperationStorage& storage) = nullptr;
 
   bool has_trait(CommandTrait trait) const { return (traits | trait) == traits; }
 };

@@ -1,12 +1,13 @@
 #pragma once
 
 #include "router/context.h"
+#include "router/protocol/operation_storage.h"
 
 // The handlers of the command table, by source file.
 namespace waybill::router {
 
 // query_commands.cc
-Task<Status> run_find(Context& context);
+Operation& create_find(Context& context, OperationStorage& storage);
 Task<Status> run_get_more(Context& context);
 Task<Status> run_kill_cursors(Context& context);
 Task<Status> run_aggregate(Context& context);
@@ -19,10 +20,10 @@ Task<Status> run_explain(Context& context);
 Task<Status> explain_request(Context& context, bool includes_execution);
 
 // write_commands.cc
-Task<Status> run_insert(Context& context);
-Task<Status> run_update(Context& context);
-Task<Status> run_delete(Context& context);
-Task<Status> run_find_and_modify(Context& context);
+Operation& create_insert(Context& context, OperationStorage& storage);
+Operation& create_update(Context& context, OperationStorage& storage);
+Operation& create_delete(Context& context, OperationStorage& storage);
+Operation& create_find_and_modify(Context& context, OperationStorage& storage);
 
 // handshake_commands.cc
 Task<Status> run_hello(Context& context);

@@ -107,7 +107,9 @@ security::Privilege select_privilege(std::string_view first_stage_name, bool has
 
 }  // namespace
 
-Task<Status> run_find(Context& context) { return read_by_key_or_scan(context, run_scan); }
+Operation& create_find(Context& context, OperationStorage& storage) {
+  return create_point_read(context, storage, run_scan);
+}
 
 Task<Status> run_get_more(Context& context) {
   Request& request = context.request;

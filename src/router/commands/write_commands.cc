@@ -60,16 +60,7 @@ void append_results(document::Builder& reply, const WriteCommand& command) {
   append_write_errors(reply, command);
 }
 
-using BatchParser = Result<WriteCommand> (*)(Request&);
-
-Task<Result<WriteCommand>> parse_large_batch(Context& context, BatchParser parse_command) {
-  co_return co_await run_in_background(
-      context.services.runtime, ThreadPool::compute,
-      [parse_command, request = context.request,
-       owner = context.connection.large_request]() mutable { return parse_command(request); });
-}
-
-Task<> append_large_results(Context& context, WriteCommand command) {
+Task<Status> append_large_results(Context& context, WriteCommand command) {
   context.reply = co_await run_in_background(
       context.services.runtime, ThreadPool::compute,
       [reply = std::exchange(context.reply, {}), command = std::move(command)]() mutable {
@@ -77,51 +68,22 @@ Task<> append_large_results(Context& context, WriteCommand command) {
         command.statements.clear();
         return std::move(reply);
       });
-}
-
-Task<Status> run_batch(Context& context, BatchParser parse_command) {
-  CO_RETURN_IF_ERROR(check_collection_is_writable(context.request.collection_name));
-  const bool is_large = context.connection.large_request != nullptr;
-  Result<WriteCommand> command = is_large ? co_await parse_large_batch(context, parse_command)
-                                          : parse_command(context.request);
-  if (!command.ok()) co_return std::move(command).error();
-  std::string variables;
-  pin_variables(context, *command, variables);
-  // Held until the statement's memory has been freed with the reply's construction.
-  LargeStatementQueues::Permit permit;
-  CO_RETURN_IF_ERROR(co_await execute_write(context, *command, &permit));
-  if (is_large) {
-    co_await append_large_results(context, *std::move(command));
-  } else {
-    append_results(context.reply, *command);
-  }
   co_return {};
 }
 
-}  // namespace
-
-Task<Status> run_insert(Context& context) { return run_batch(context, parse_insert); }
-
-Task<Status> run_update(Context& context) {
-  if (context.request.collection_name == "config.collections")
-    return update_collection_balancing(context);
-  return run_batch(context, parse_update);
+Progress reply_to_batch(Context& context, WriteCommand& command) {
+  if (context.connection.large_request) return append_large_results(context, std::move(command));
+  append_results(context.reply, command);
+  return {};
 }
 
-Task<Status> run_delete(Context& context) { return run_batch(context, parse_delete); }
-
-Task<Status> run_find_and_modify(Context& context) {
-  CO_RETURN_IF_ERROR(check_collection_is_writable(context.request.collection_name));
-  CO_ASSIGN_OR_RETURN(WriteCommand command, parse_find_and_modify(context.request));
-  std::string variables;
-  pin_variables(context, command, variables);
-  CO_RETURN_IF_ERROR(co_await execute_write(context, command));
+Progress reply_to_find_and_modify(Context& context, WriteCommand& command) {
   const WriteStatement& statement = command.statements.front();
   CHECK(statement.result.has_value(), "a successful write left its statement without a result");
   const messages::StatementResult& result = *statement.result;
   if (result.has_error()) {
     context.error_details = result.error().details();
-    co_return Error{static_cast<ErrorCode>(result.error().code()), result.error().message()};
+    return Error{static_cast<ErrorCode>(result.error().code()), result.error().message()};
   }
   document::Builder& reply = context.reply;
   reply.begin_document("lastErrorObject")
@@ -132,13 +94,102 @@ Task<Status> run_find_and_modify(Context& context) {
   }
   reply.end_nested();
   if (result.document().size() > max_inline_bytes) {
-    co_await append_large_document(context.services.runtime, reply, "value", result.document());
-    co_return {};
+    return add_status(
+        append_large_document(context.services.runtime, reply, "value", result.document()));
   }
   reply.append_value("value", result.document().empty()
                                   ? document::null_value
                                   : DocumentView(result.document()).as_value());
-  co_return {};
+  return {};
+}
+
+// Parses, executes and answers one write command.
+class WriteOperation final : public Operation {
+ public:
+  using Parser = Result<WriteCommand> (*)(Request&);
+  // A task that it returns is the command's last.
+  using Replier = Progress (*)(Context&, WriteCommand&);
+
+  WriteOperation(Context& context, ReusedMessages& messages, Parser parse_command,
+                 Replier append_reply)
+      : context_(context),
+        messages_(messages),
+        parse_command_(parse_command),
+        append_reply_(append_reply),
+        command_(context.connection.large_request ? WriteCommand()
+                                                  : parse_command(context.request)) {}
+
+  Progress run_step(Status task_status) override {
+    switch (stage_) {
+      case Stage::unstarted:
+        RETURN_IF_ERROR(check_collection_is_writable(context_.request.collection_name));
+        stage_ = Stage::parsed;
+        if (context_.connection.large_request) return parse_large_command();
+        [[fallthrough]];
+      case Stage::parsed:
+        if (!command_.ok()) return std::move(command_).error();
+        pin_variables(context_, *command_, variables_);
+        executor_.emplace(context_, *command_, messages_);
+        stage_ = Stage::executing;
+        [[fallthrough]];
+      case Stage::executing: {
+        Progress progress = executor_->run_step(std::move(task_status));
+        if (!progress.is_done()) return progress;
+        RETURN_IF_ERROR(progress.take_status());
+        stage_ = Stage::replying;
+        return append_reply_(context_, *command_);
+      }
+      case Stage::replying:
+        break;
+    }
+    return task_status;
+  }
+
+ private:
+  enum class Stage : std::uint8_t { unstarted, parsed, executing, replying };
+
+  Task<Status> parse_large_command() {
+    command_ = co_await run_in_background(
+        context_.services.runtime, ThreadPool::compute,
+        [parse_command = parse_command_, request = context_.request,
+         owner = context_.connection.large_request]() mutable { return parse_command(request); });
+    co_return {};
+  }
+
+  Context& context_;
+  ReusedMessages& messages_;
+  Parser parse_command_;
+  Replier append_reply_;
+  Stage stage_ = Stage::unstarted;
+  // For a large request, parse_large_command sets it.
+  Result<WriteCommand> command_;
+  std::string variables_;
+  std::optional<WriteExecutor> executor_;
+};
+
+}  // namespace
+
+Operation& create_insert(Context& context, OperationStorage& storage) {
+  return storage.create_operation<WriteOperation>(context, storage.messages, parse_insert,
+                                                  reply_to_batch);
+}
+
+Operation& create_update(Context& context, OperationStorage& storage) {
+  if (context.request.collection_name == "config.collections") {
+    return storage.create_operation<TaskOperation>(update_collection_balancing(context));
+  }
+  return storage.create_operation<WriteOperation>(context, storage.messages, parse_update,
+                                                  reply_to_batch);
+}
+
+Operation& create_delete(Context& context, OperationStorage& storage) {
+  return storage.create_operation<WriteOperation>(context, storage.messages, parse_delete,
+                                                  reply_to_batch);
+}
+
+Operation& create_find_and_modify(Context& context, OperationStorage& storage) {
+  return storage.create_operation<WriteOperation>(context, storage.messages, parse_find_and_modify,
+                                                  reply_to_find_and_modify);
 }
 
 }  // namespace waybill::router

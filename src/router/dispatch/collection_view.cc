@@ -26,6 +26,15 @@ Result<CollectionView> PatternCache::make_view(Result<routing::TablePointer> tab
   return CollectionView{*std::move(table), found->second};
 }
 
+bool PatternCache::find_view(routing::TablePointer table, CollectionView& view) const {
+  if (table == nullptr) return false;
+  const auto found = patterns_.find(table->get_metadata().shard_key());
+  if (found == patterns_.end()) return false;
+  view.table = std::move(table);
+  view.pattern = found->second;
+  return true;
+}
+
 Error make_collection_changed_error(std::string_view name) {
   return make_error(
       ErrorCode::query_plan_killed,

@@ -29,6 +29,8 @@ class PatternCache {
  public:
   // Converts a result of the RoutingCache. namespace_not_found becomes an empty view.
   Result<CollectionView> make_view(Result<routing::TablePointer> table);
+  // Returns false if `table` is null, or if make_view has yet to parse its shard key.
+  bool find_view(routing::TablePointer table, CollectionView& view) const;
 
  private:
   std::map<std::string, std::shared_ptr<const document::ShardKeyPattern>> patterns_;

@@ -81,7 +81,7 @@ Dispatcher::Dispatcher(Context& context, std::string_view collection_name)
 }
 
 void Dispatcher::record_progress() {
-  progress_time_ = context_.services.runtime.get_monotonic_time();
+  progress_time_ = context_.services.runtime.get_scheduler().get_recent_time();
   attempt_start_time_ = progress_time_;
   deadline_ = context_.get_deadline(progress_time_);
   backoff_.reset();
@@ -112,9 +112,37 @@ void Dispatcher::skip_retry() {
   context_.services.shards.report_unreachable_shard(collection_name_);
 }
 
-Task<Result<CollectionView>> Dispatcher::begin_attempt() {
+Step<Result<CollectionView>> Dispatcher::begin_attempt() {
+  if (CollectionView view; try_begin_attempt(view)) return view;
+  return wait_for_attempt();
+}
+
+Task<Result<CollectionView>> Dispatcher::wait_for_attempt() {
+  CollectionView view;
+  do {
+    CO_RETURN_IF_ERROR(co_await prepare_attempt());
+  } while (!try_begin_attempt(view));
+  co_return view;
+}
+
+bool Dispatcher::try_begin_attempt(CollectionView& view) {
   Services& services = context_.services;
+  if (prepared_view_) {
+    view = *std::exchange(prepared_view_, std::nullopt);
+  } else if (!attempt_status_.ok() || attempt_start_time_ >= deadline_ ||
+             services.runtime.should_force_slow_path() ||
+             !services.patterns.find_view(services.routing_cache.find_table(collection_name_),
+                                          view)) {
+    return false;
+  }
   unanswered_time_.reset();
+  attempt_deadline_ = std::min(deadline_, attempt_start_time_ + attempt_timeout_);
+  if (view.exists()) attempt_position_ = view.table->get_position();
+  return true;
+}
+
+Task<Status> Dispatcher::prepare_attempt() {
+  Services& services = context_.services;
   if (!attempt_status_.ok()) {
     Error failure = std::exchange(attempt_status_, {}).error();
     const MonotonicTime failure_time = services.runtime.get_monotonic_time();
@@ -137,14 +165,12 @@ Task<Result<CollectionView>> Dispatcher::begin_attempt() {
       co_return describe_expiry(std::move(table).error());
     }
   }
-  attempt_deadline_ = std::min(deadline_, attempt_start_time_ + attempt_timeout_);
-  if (table.ok()) {
-    attempt_position_ = (*table)->get_position();
-  } else {
+  if (!table.ok()) {
     // The answer came from the config service, whose time the router's clock has observed.
     context_.observe_operation_time(to_underlying(services.runtime.get_hybrid_clock().get_time()));
   }
-  co_return services.patterns.make_view(std::move(table));
+  CO_ASSIGN_OR_RETURN(prepared_view_, services.patterns.make_view(std::move(table)));
+  co_return {};
 }
 
 void Dispatcher::fill_header(const routing::RoutingTable& table, ShardId shard,
@@ -190,6 +216,34 @@ bool Dispatcher::is_shedding(ShardId shard) const {
   const ShardState* state = context_.services.shards.find_shard(shard);
   return state != nullptr &&
          state->client->get_admitted_percent(RequestKind::write) < rpc::all_percent;
+}
+
+Dispatcher::CallPlan Dispatcher::plan_primary_call(ShardId shard, RequestKind kind) {
+  CallPlan plan{shard,
+                context_.services.shards.find_shard(shard),
+                kind,
+                {.deadline = deadline_, .search_deadline = attempt_deadline_}};
+  if (plan.state != nullptr) plan.options.admission = admit_call(*plan.state, kind);
+  return plan;
+}
+
+Dispatcher::CallPlan Dispatcher::plan_read_call(ShardId shard, const ReadSettings& settings,
+                                                messages::ReadMode mode) {
+  using Policy = replication::ReplicaSetClient::Policy;
+  CallPlan plan = plan_primary_call(shard, get_read_kind(settings));
+  if (settings.preference == ReadPreference::primary) return plan;
+  plan.options.deadline = attempt_deadline_;
+  if (mode == messages::READ_MODE_PRIMARY) {
+    plan.options.deadline =
+        std::min(attempt_deadline_,
+                 attempt_start_time_ + context_.services.options.preferred_primary_timeout);
+  } else if (mode == messages::READ_MODE_FOLLOWER) {
+    plan.options.policy = Policy::follower;
+  } else {
+    plan.options.policy =
+        settings.preference == ReadPreference::nearest ? Policy::nearest : Policy::any_member;
+  }
+  return plan;
 }
 
 rpc::Admission Dispatcher::admit_call(const ShardState& state, RequestKind kind) {
@@ -264,7 +318,8 @@ Result<Dispatcher::Wait> Dispatcher::begin_wait(ShardId shard, ShardHealth& heal
 void Dispatcher::end_wait(ShardId shard, Wait wait, Error* error) {
   const bool is_answered = error == nullptr || is_answer(*error);
   Services& services = context_.services;
-  const MonotonicTime now = services.runtime.get_monotonic_time();
+  const MonotonicTime now =
+      std::max(services.runtime.get_scheduler().get_recent_time(), attempt_start_time_);
   ShardHealth& health = *wait.health;
   health.record_call(wait.kind, attempt_start_time_, now, is_answered);
   context_.profile.record_call(shard, attempt_start_time_, now);
@@ -334,12 +389,6 @@ messages::ReadMode Dispatcher::select_read_mode(const ReadSettings& settings) co
       break;
   }
   return messages::READ_MODE_PRIMARY;
-}
-
-MonotonicTime Dispatcher::get_primary_read_deadline(const ReadSettings& settings) const {
-  if (settings.preference == ReadPreference::primary) return deadline_;
-  return std::min(attempt_deadline_,
-                  attempt_start_time_ + context_.services.options.preferred_primary_timeout);
 }
 
 Task<Status> Dispatcher::recover_from_failure(Error error) {

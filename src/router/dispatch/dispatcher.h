@@ -1,15 +1,14 @@
 #pragma once
 
-#include <absl/cleanup/cleanup.h>
-
 #include <optional>
 #include <string_view>
 #include <vector>
 
 #include "messages/shard_methods.h"
 #include "router/context.h"
+#include "router/protocol/operation.h"
 #include "runtime/backoff.h"
-#include "runtime/interruptible.h"
+#include "runtime/step.h"
 
 namespace waybill::router {
 
@@ -23,15 +22,79 @@ namespace waybill::router {
 //     if (reply.ok()) break;
 //     dispatcher.record_failure(reply.error());
 //   }
+//
+// An Operation uses try_begin_attempt, a plan_ method and a Call, which need no coroutine.
 class Dispatcher {
+  // The command's wait for one shard.
+  struct Wait {
+    ShardHealth* health;
+    RequestKind kind;
+    ShardHealth::Permit permit;
+    ShardHealth::Permit overdue_permit;
+  };
+
  public:
+  // Where and how a call is sent.
+  struct CallPlan {
+    ShardId shard;
+    // Null if the shard is unknown.
+    ShardState* state;
+    RequestKind kind;
+    replication::ReplicaSetClient::CallOptions options;
+  };
+
+  // One call to a shard. It is not started if it is refused, and abandoned if it is evicted. It
+  // fails after the reply of a set that has been replaced, because that set's writes are lost.
+  class Call final : public Operation {
+   public:
+    // The other arguments must outlive the call.
+    Call(Dispatcher& dispatcher, const CallPlan& plan, const rpc::MethodDescriptor& method,
+         const google::protobuf::MessageLite& request, google::protobuf::MessageLite& reply,
+         rpc::ReplyReader* reply_reader = nullptr);
+    ~Call() override;
+
+    Progress run_step(Status task_status) override;
+    // Updates the profile and the shard's state after a success. Required for a write.
+    template <typename Reply>
+    void record_reply(const Reply& reply) const {
+      dispatcher_.context_.profile.record_reply(reply);
+      if constexpr (std::is_same_v<Reply, messages::WriteReply>) {
+        state_->commit_time = std::max(state_->commit_time, HybridTime{reply.operation_time()});
+      }
+    }
+
+   private:
+    enum class Stage : std::uint8_t { unsent, sent, waiting, loading_shards };
+
+    Progress send_request();
+    Progress check_reply();
+    // Follows a call that was not answered promptly, and a pause of this router.
+    Task<Status> wait_for_reply(bool is_answered);
+    Status finish_call(Status status);
+    Task<Status> load_unknown_shard() const;
+
+    Dispatcher& dispatcher_;
+    ShardState* state_;
+    replication::ReplicaSetClient* client_ = nullptr;
+    ShardId shard_;
+    RequestKind kind_;
+    Stage stage_ = Stage::unsent;
+    bool is_evicted_ = false;
+    // Set from the start of the call to its end.
+    std::optional<Wait> wait_;
+    replication::ReplicaSetClient::Call call_;
+  };
+
   // `collection_name` must outlive the dispatcher.
   Dispatcher(Context& context, std::string_view collection_name);
 
   // Returns the table for the next attempt. After a recorded failure it first refreshes the table
   // or backs off, and returns the failure if it is final or the deadline has passed. The view is
   // empty only if a linearizable read found no such collection.
-  Task<Result<CollectionView>> begin_attempt();
+  Step<Result<CollectionView>> begin_attempt();
+  // The same in steps. If the first returns false, await the second and call the first again.
+  bool try_begin_attempt(CollectionView& view);
+  Task<Status> prepare_attempt();
 
   void fill_header(const routing::RoutingTable& table, ShardId shard,
                    messages::RequestHeader& header) const;
@@ -68,110 +131,51 @@ class Dispatcher {
     co_return *std::move(result);
   }
 
+  // Each decides the command's admission if this is its first call, so make the call at once.
+  CallPlan plan_primary_call(ShardId shard, RequestKind kind);
+  // Sets request.options from `settings`, and selects the members that the read preference allows.
+  template <typename Request>
+  CallPlan plan_read(ShardId shard, Request& request, const ReadSettings& settings) {
+    const messages::ReadMode mode = select_read_mode(settings);
+    if (settings.after_time != HybridTime{})
+      request.mutable_options()->set_after_time(to_underlying(settings.after_time));
+    if (mode != messages::READ_MODE_PRIMARY) {
+      request.mutable_options()->set_mode(mode);
+      request.mutable_options()->set_max_lag_ms(settings.max_lag_ms);
+    }
+    return plan_read_call(shard, settings, mode);
+  }
+
   // `request` must stay valid until the task completes.
   template <typename Request, typename Reply>
   Task<Result<Reply>> call_primary(rpc::Method<Request, Reply> method, ShardId shard,
                                    const Request& request) {
-    ShardState* state = context_.services.shards.find_shard(shard);
-    if (state == nullptr) return load_unknown_shard<Reply>(shard);
     constexpr bool is_write = std::is_same_v<Request, messages::WriteRequest> ||
                               std::is_same_v<Request, messages::LocateRequest>;
-    constexpr RequestKind kind = is_write ? RequestKind::write : RequestKind::read;
-    const rpc::Admission admission = admit_call(*state, kind);
-    return run_call(
-        shard, *state, kind,
-        state->client->call_primary(method, request, deadline_, attempt_deadline_, admission));
+    return run_call(plan_primary_call(shard, is_write ? RequestKind::write : RequestKind::read),
+                    method, request);
   }
 
-  // Sets request.options from `settings`, and calls a member that the read preference allows.
+  // Calls a member as plan_read decides.
   template <typename Request, typename Reply>
   Task<Result<Reply>> call_for_read(rpc::Method<Request, Reply> method, ShardId shard,
                                     Request& request, const ReadSettings& settings) {
-    ShardState* state = context_.services.shards.find_shard(shard);
-    if (state == nullptr) return load_unknown_shard<Reply>(shard);
-    const RequestKind kind = get_read_kind(settings);
-    const rpc::Admission admission = admit_call(*state, kind);
-    return run_call(shard, *state, kind,
-                    make_read_call(*state->client, method, request, settings, admission));
+    return run_call(plan_read(shard, request, settings), method, request);
   }
 
  private:
-  // The command's wait for one shard.
-  struct Wait {
-    ShardHealth* health;
-    RequestKind kind;
-    ShardHealth::Permit permit;
-    ShardHealth::Permit overdue_permit;
-  };
-
   template <typename Request, typename Reply>
-  Task<Result<Reply>> make_read_call(replication::ReplicaSetClient& client,
-                                     rpc::Method<Request, Reply> method, Request& request,
-                                     const ReadSettings& settings, rpc::Admission admission) {
-    const messages::ReadMode mode = select_read_mode(settings);
-    if (settings.after_time != HybridTime{})
-      request.mutable_options()->set_after_time(to_underlying(settings.after_time));
-    if (mode == messages::READ_MODE_PRIMARY) {
-      return client.call_primary(method, request, get_primary_read_deadline(settings),
-                                 attempt_deadline_, admission);
-    }
-    messages::ReadOptions& options = *request.mutable_options();
-    options.set_mode(mode);
-    options.set_max_lag_ms(settings.max_lag_ms);
-    if (mode == messages::READ_MODE_FOLLOWER) {
-      return client.call_follower(method, request, attempt_deadline_, admission);
-    }
-    if (settings.preference == ReadPreference::nearest) {
-      return client.call_nearest_member(method, request, attempt_deadline_, admission);
-    }
-    if (mode == messages::READ_MODE_ANY_MEMBER) {
-      return client.call_any_member(method, request, attempt_deadline_, admission);
-    }
-    return client.call_primary(method, request, deadline_, attempt_deadline_, admission);
+  Task<Result<Reply>> run_call(CallPlan plan, rpc::Method<Request, Reply> method,
+                               const Request& request) {
+    Reply reply;
+    Call call(*this, plan, method, request, reply);
+    CO_RETURN_IF_ERROR(co_await run_operation(call));
+    call.record_reply(reply);
+    co_return std::move(reply);
   }
 
-  // Starts `call` unless it is refused, and abandons it if it is evicted. Discards the reply of a
-  // set that has been replaced, because its writes are lost.
-  template <typename Reply>
-  Task<Result<Reply>> run_call(ShardId shard, ShardState& state, RequestKind kind,
-                               Task<Result<Reply>> call) {
-    const replication::ReplicaSetClient& client = *state.client;
-    CO_ASSIGN_OR_RETURN(Wait wait, begin_wait(shard, state.health, kind));
-    context_.profile.begin_call(shard);
-    absl::Cleanup record_interruption = [this, shard] {
-      context_.profile.record_call(shard, attempt_start_time_,
-                                   context_.services.runtime.get_monotonic_time());
-    };
-    std::optional<Result<Reply>> reply;
-    if (is_driver_retryable()) {
-      reply = co_await Interruptible(std::move(call), state.health.wait_for_eviction(kind));
-    } else {
-      reply = co_await call;
-    }
-    ShardDirectory& shards = context_.services.shards;
-    if (shards.has_missed_poll()) co_await shards.wait_for_poll();
-    std::move(record_interruption).Cancel();
-    if (reply && state.is_replaced(client)) {
-      reply = make_error(ErrorCode::wrong_peer, "shard {} was reset during the request",
-                         shards.get_shard_name(shard));
-    }
-    if (!reply) reply = make_refusal(shard, /*outcome_unknown=*/kind == RequestKind::write);
-    if (reply->ok()) context_.profile.record_reply(**reply);
-    if constexpr (std::is_same_v<Reply, messages::WriteReply>) {
-      if (reply->ok())
-        state.commit_time = std::max(state.commit_time, HybridTime{(*reply)->operation_time()});
-    }
-    end_wait(shard, std::move(wait), reply->ok() ? nullptr : &reply->error());
-    co_return *std::move(reply);
-  }
-
-  // Reloads the shards, then fails so that the attempt is repeated.
-  template <typename Reply>
-  Task<Result<Reply>> load_unknown_shard(ShardId shard) {
-    CO_RETURN_IF_ERROR(co_await context_.services.shards.reload_shards(attempt_deadline_));
-    co_return make_error(ErrorCode::unavailable, "the address of shard {} is unknown", shard);
-  }
-
+  Task<Result<CollectionView>> wait_for_attempt();
+  CallPlan plan_read_call(ShardId shard, const ReadSettings& settings, messages::ReadMode mode);
   static bool is_answer(const Error& error);
   static RequestKind get_read_kind(const ReadSettings& settings) {
     return settings.preference == ReadPreference::primary ? RequestKind::read
@@ -189,7 +193,6 @@ class Dispatcher {
   Error make_shed_error(ShardId shard, ShardHealth& health);
   Error make_refusal(ShardId shard, bool outcome_unknown);
   messages::ReadMode select_read_mode(const ReadSettings& settings) const;
-  MonotonicTime get_primary_read_deadline(const ReadSettings& settings) const;
   Task<Status> recover_from_failure(Error error);
   bool is_stalled() const;
   Error describe_expiry(Error last_failure) const;
@@ -208,6 +211,8 @@ class Dispatcher {
   Duration attempt_timeout_;
   Backoff backoff_;
   routing::RoutingPosition attempt_position_;
+  // The result of prepare_attempt, until try_begin_attempt takes it.
+  std::optional<CollectionView> prepared_view_;
   // The failure of the current attempt.
   Status attempt_status_;
   // Failures since the last progress, other than stale routing.

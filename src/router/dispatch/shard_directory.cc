@@ -84,6 +84,8 @@ void ShardDirectory::install_shards(const messages::ListShardsReply& reply) {
     replication::ReplicaSet replica_set = messages::make_replica_set(record);
     std::string serialized_set = replica_set.SerializeAsString();
     ShardState& state = shards_.try_emplace(shard, runtime_, options_, record.name()).first->second;
+    shards_by_id_.resize(std::max<std::size_t>(shards_by_id_.size(), record.id() + 1));
+    shards_by_id_[record.id()] = &state;
     if (state.client != nullptr && state.serialized_set == serialized_set) continue;
     state.serialized_set = std::move(serialized_set);
     if (state.client != nullptr && state.client->get_replica_set().id() != record.set_id())

@@ -27,6 +27,7 @@ struct ShardState {
 
   // True if `previous_client` calls a set that a reset has replaced.
   bool is_replaced(const replication::ReplicaSetClient& previous_client) const {
+    if (&previous_client == client.get()) return false;
     const std::uint64_t previous_id = previous_client.get_replica_set().id();
     return previous_id != 0 && previous_id != client->get_replica_set().id();
   }
@@ -75,8 +76,8 @@ class ShardDirectory {
   // Returns null if the shard is unknown. The state and each of its clients live as long as the
   // directory.
   ShardState* find_shard(ShardId shard) {
-    const auto found = shards_.find(shard);
-    return found == shards_.end() ? nullptr : &found->second;
+    const std::size_t index = to_underlying(shard);
+    return index < shards_by_id_.size() ? shards_by_id_[index] : nullptr;
   }
   std::map<ShardId, ShardState>& get_shards() { return shards_; }
   // False if refusing the commands for `shard`, or else those for the config service, would free
@@ -106,6 +107,8 @@ class ShardDirectory {
   replication::ReplicaSetClient& config_client_;
   routing::RoutingCache& routing_cache_;
   std::map<ShardId, ShardState> shards_;
+  // Null for an identifier that is not in shards_. The config service assigns consecutive ones.
+  std::vector<ShardState*> shards_by_id_;
   // Clients of earlier member lists, which calls may still use.
   std::vector<std::unique_ptr<replication::ReplicaSetClient>> replaced_clients_;
   // The highest version that a config member has announced.

@@ -1,6 +1,5 @@
 #include "router/protocol/command_runner.h"
 
-#include "base/scoped_count.h"
 #include "document/json.h"
 #include "router/auth/auth.h"
 #include "router/commands/command_table.h"
@@ -10,12 +9,13 @@
 #include "router/protocol/connection.h"
 #include "router/protocol/namespace_name.h"
 #include "router/protocol/stable_api.h"
-#include "runtime/interruptible.h"
 
 namespace waybill::router {
 namespace {
 
 constexpr std::size_t initial_reply_bytes = 256;
+// The limit of a request and of a reply after which a runner is reused.
+constexpr std::size_t max_reusable_bytes = 8 * kibibyte;
 // MongoDB's limit on the message of a reply.
 constexpr std::size_t max_reply_bytes = document::max_document_bytes + 32 * kibibyte;
 // Room for the fields that follow a handler's: a writeConcernError, ok and the cluster times.
@@ -28,7 +28,8 @@ Status resolve_target(const Command& command, Request& request) {
   }
   if (command.has_trait(CommandTrait::names_collection)) {
     ASSIGN_OR_RETURN(request.collection_name,
-                     make_collection_name(request.database, request.target));
+                     make_collection_name(request.database, request.target,
+                                          std::exchange(request.collection_name, {})));
   } else if (command.has_trait(CommandTrait::names_namespace)) {
     ASSIGN_OR_RETURN(request.collection_name, parse_collection_name(request.target));
   } else if (request.database != "$external") {
@@ -97,10 +98,6 @@ Status admit_command(const wire::Message& message, Context& context, const Comma
   return check_capacity(*command, context);
 }
 
-void begin_reply(Context& context, const wire::Message& message, std::int32_t reply_id) {
-  context.reply = document::Builder(begin_reply_frame(message, reply_id));
-}
-
 void append_labels(document::Builder& reply, const std::vector<std::string_view>& labels) {
   if (labels.empty()) return;
   reply.begin_array("errorLabels");
@@ -119,11 +116,11 @@ void append_injected_labels(Context& context, const InjectedFault& fault, ErrorC
 }
 
 void append_failure(Context& context, const Command* command, const Error& error,
-                    const std::optional<InjectedFault>& fault) {
+                    const InjectedFault* fault) {
   context.reply.append_double("ok", 0);
   append_error_fields(context.reply, error.code, error.message);
   context.reply.append_fields(DocumentView(context.error_details));
-  if (fault && fault->error_code && !fault->has_ordinary_labels) {
+  if (fault != nullptr && fault->error_code && !fault->has_ordinary_labels) {
     append_injected_labels(context, *fault, error.code);
     return;
   }
@@ -145,9 +142,9 @@ void append_failure(Context& context, const Command* command, const Error& error
                                                    context.request.transaction_number.has_value()));
 }
 
-void append_success(Context& context, const std::optional<InjectedFault>& fault) {
+void append_success(Context& context, const InjectedFault* fault) {
   const ValueView members = context.request.unsatisfiable_write_concern;
-  if (fault && !fault->write_concern_error.empty()) {
+  if (fault != nullptr && !fault->write_concern_error.empty()) {
     const DocumentView error(fault->write_concern_error);
     const auto code = static_cast<ErrorCode>(error.get("code").to_exact_int64().value_or(0));
     context.reply.append_document("writeConcernError", error);
@@ -178,27 +175,6 @@ CommandOutcome finish_reply(Context& context, const wire::Message& message, bool
   }
   return outcome;
 }
-
-// Shows a command to currentOp and killOp while it lives.
-class RunningCommand {
- public:
-  explicit RunningCommand(Context& context)
-      : connection_(context.connection),
-        count_(context.services.running_command_count,
-               context.command->has_trait(CommandTrait::handshake) ? 0 : 1) {
-    CHECK(connection_.running_command == nullptr, "connection id={} runs two commands",
-          connection_.id);
-    connection_.running_command = &context;
-    context.operation_number = ++context.services.last_operation_number;
-  }
-  RunningCommand(const RunningCommand&) = delete;
-  RunningCommand& operator=(const RunningCommand&) = delete;
-  ~RunningCommand() { connection_.running_command = nullptr; }
-
- private:
-  ConnectionState& connection_;
-  ScopedCount count_;
-};
 
 // A request that a shard had received may still take effect.
 Error make_interruption_error(const Context& context) {
@@ -234,60 +210,137 @@ Task<Status> inject_fault(Runtime& runtime, const InjectedFault& fault) {
 
 }  // namespace
 
-std::string begin_reply_frame(const wire::Message& message, std::int32_t reply_id) {
-  std::string frame;
-  frame.reserve(initial_reply_bytes);
+std::string begin_reply_frame(const wire::Message& message, std::int32_t reply_id,
+                              std::string buffer) {
+  if (buffer.capacity() < initial_reply_bytes) buffer.reserve(initial_reply_bytes);
   if (message.op_code == wire::OpCode::query) {
-    wire::begin_legacy_reply(frame, reply_id, message.request_id);
+    wire::begin_legacy_reply(buffer, reply_id, message.request_id);
   } else {
-    wire::begin_message(frame, reply_id, message.request_id);
+    wire::begin_message(buffer, reply_id, message.request_id);
   }
-  return frame;
+  return buffer;
 }
 
-Task<CommandOutcome> run_command(Services& services, ConnectionState& connection,
-                                 const wire::Message& message, std::int32_t reply_id) {
-  Context context(services, connection);
-  begin_reply(context, message, reply_id);
+CommandRunner::RunningCommand::RunningCommand(Context& context)
+    : connection_(context.connection),
+      count_(context.services.running_command_count,
+             context.command->has_trait(CommandTrait::handshake) ? 0 : 1) {
+  CHECK(connection_.running_command == nullptr, "connection id={} runs two commands",
+        connection_.id);
+  connection_.running_command = &context;
+  context.operation_number = ++context.services.last_operation_number;
+}
+
+Progress CommandRunner::start_command(ConnectionState& connection, const wire::Message& message,
+                                      std::int32_t reply_id) {
+  CHECK(!context_, "the previous command has not finished");
+  message_ = &message;
+  reply_id_ = reply_id;
+  stage_ = Stage::checking_times;
+  Context& context =
+      context_.emplace(services_, connection,
+                       begin_reply_frame(message, reply_id, services_.reply_buffers.take_buffer()));
+  name_buffer_.clear();
+  context.request.collection_name = std::move(name_buffer_);
   context.expects_reply = (message.flags & wire::more_to_come_flag) == 0;
   context.admission.is_router_excess = std::exchange(connection.has_excess_request, false);
-  const Command*& command = context.command;
   auth::begin_authorization(context);
-  Status status = admit_command(message, context, command);
-  if (status.ok() && connection.is_trusted && !observe_client_times(context, *command))
-    status = co_await verify_client_times(context, *command);
+  RETURN_IF_ERROR(admit_command(message, context, context.command));
+  if (connection.is_trusted && !observe_client_times(context, *context.command)) {
+    return verify_client_times(context, *context.command);
+  }
+  return check_fail_point();
+}
 
-  std::optional<InjectedFault> fault;
-  if (status.ok() && services.fail_point.is_enabled()) {
-    fault = services.fail_point.select_fault(context, command->name);
-    if (fault) status = co_await inject_fault(services.runtime, *fault);
-    if (fault && fault->closes_connection) co_return CommandOutcome{.should_close = true};
+Progress CommandRunner::resume_command(std::optional<Status> task_status) {
+  if (stage_ != Stage::running) {
+    // Only a running command can be interrupted.
+    RETURN_IF_ERROR(std::move(task_status).value());
+    return stage_ == Stage::checking_times ? check_fail_point() : start_operation();
   }
-  if (connection.is_closed && context.expects_reply) co_return CommandOutcome();
-  if (status.ok()) {
-    const RunningCommand running(context);
-    services.cursors.refresh_session(context.request.session_id);
-    std::optional<Status> result =
-        co_await Interruptible(command->handler(context), context.interrupted.wait());
-    status = result ? *std::move(result) : make_interruption_error(context);
+  Context& context = *context_;
+  const bool has_awaited_condition = std::exchange(context.awaited_condition, nullptr) != nullptr;
+  if (!task_status || (has_awaited_condition && !context.interruption_cause.empty())) {
+    return make_interruption_error(context);
   }
-  if (status.ok() && context.reply.size() > get_max_reply_bytes(*command) - reply_trailer_bytes) {
+  return run_operation_step(*std::move(task_status));
+}
+
+Progress CommandRunner::check_fail_point() {
+  if (!services_.fail_point.is_enabled()) return start_operation();
+  std::optional<InjectedFault> fault =
+      services_.fail_point.select_fault(*context_, context_->command->name);
+  if (!fault) return start_operation();
+  fault_ = std::make_unique<InjectedFault>(*std::move(fault));
+  stage_ = Stage::injecting_fault;
+  return inject_fault(services_.runtime, *fault_);
+}
+
+Progress CommandRunner::start_operation() {
+  Context& context = *context_;
+  if (context.connection.is_closed && context.expects_reply) return {};
+  stage_ = Stage::running;
+  running_.emplace(context);
+  services_.cursors.refresh_session(context.request.session_id);
+  const Command& command = *context.command;
+  if (command.create_operation != nullptr && !services_.runtime.should_force_slow_path()) {
+    operation_ = &command.create_operation(context, storage_);
+  } else {
+    operation_ = &storage_.create_operation<TaskOperation>(command.handler(context));
+  }
+  return run_operation_step({});
+}
+
+Progress CommandRunner::run_operation_step(Status task_status) {
+  Progress progress = operation_->run_step(std::move(task_status));
+  Context& context = *context_;
+  context.awaited_condition = progress.get_condition();
+  // The interruption came between the end of a task and this step, so no wait would notice it.
+  if (!progress.is_done() && !context.interruption_cause.empty()) {
+    return make_interruption_error(context);
+  }
+  return progress;
+}
+
+CommandOutcome CommandRunner::finish_command(Status status) {
+  context_->awaited_condition = nullptr;
+  storage_.destroy_operation();
+  running_.reset();
+  std::size_t request_bytes = message_->body.size();
+  for (const wire::DocumentSequence& sequence : message_->sequences) {
+    request_bytes += sequence.documents.size();
+  }
+  is_reusable_ = status.ok() && context_->profile.call_count <= 1 &&
+                 std::max(request_bytes, context_->reply.size()) <= max_reusable_bytes;
+  CommandOutcome outcome = make_outcome(std::move(status));
+  name_buffer_ = std::move(context_->request.collection_name);
+  context_.reset();
+  fault_.reset();
+  return outcome;
+}
+
+CommandOutcome CommandRunner::make_outcome(Status status) {
+  Context& context = *context_;
+  if (fault_ && fault_->closes_connection) return {.should_close = true};
+  if (stage_ != Stage::running && context.connection.is_closed && context.expects_reply) return {};
+  if (status.ok() &&
+      context.reply.size() > get_max_reply_bytes(*context.command) - reply_trailer_bytes) {
     status = make_reply_size_error(context);
   }
 
-  services.monitor.record_command(command, context, status);
+  services_.monitor.record_command(context.command, context, status);
   if (status.ok()) {
-    append_success(context, fault);
+    append_success(context, fault_.get());
   } else {
     // After 262, a driver's only retry could reach this router before its monitor's hello fails.
-    if (services.health_monitor.is_isolated() && is_internal_code(status.error().code)) {
+    if (services_.health_monitor.is_isolated() && is_internal_code(status.error().code)) {
       status.error().code = ErrorCode::shutdown_in_progress;
     }
     auth::redact_error(context, status.error());
-    begin_reply(context, message, reply_id);
-    append_failure(context, command, translate_error(status.error()), fault);
+    context.reply = document::Builder(begin_reply_frame(*message_, reply_id_));
+    append_failure(context, context.command, translate_error(status.error()), fault_.get());
   }
-  co_return finish_reply(context, message, status.ok());
+  return finish_reply(context, *message_, status.ok());
 }
 
 }  // namespace waybill::router

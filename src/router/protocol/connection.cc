@@ -6,6 +6,7 @@
 #include "router/evaluation.h"
 #include "router/protocol/client_error.h"
 #include "router/protocol/command_runner.h"
+#include "runtime/interruptible.h"
 #include "wire/message.h"
 
 namespace waybill::router {
@@ -21,6 +22,22 @@ constexpr Duration over_limit_timeout = 1s;
 // How long after its login or a contended write a connection's stream remains bulk. The connections
 // of a deploy also send their first requests at once.
 constexpr Duration promotion_delay = 1s;
+
+// More than one turn of a saturated loop uses.
+constexpr std::size_t max_idle_runner_count = 128;
+
+std::unique_ptr<CommandRunner> take_runner(Services& services) {
+  if (services.idle_runners.empty()) return std::make_unique<CommandRunner>(services);
+  std::unique_ptr<CommandRunner> runner = std::move(services.idle_runners.back());
+  services.idle_runners.pop_back();
+  return runner;
+}
+
+void return_runner(Services& services, std::unique_ptr<CommandRunner> runner) {
+  if (runner->is_reusable() && services.idle_runners.size() < max_idle_runner_count) {
+    services.idle_runners.push_back(std::move(runner));
+  }
+}
 
 // The handshake's metadata is the peer's choice, so before the login the host is what counts.
 ConnectionLimiter::ClientKey get_client_key(const ConnectionState& connection) {
@@ -114,7 +131,20 @@ Task<> Connection::serve() {
     CommandOutcome outcome;
     do {
       const std::int32_t reply_id = allocate_reply_id();
-      outcome = co_await run_command(services_, state_, *message, reply_id);
+      std::unique_ptr<CommandRunner> runner = take_runner(services_);
+      Progress progress = runner->start_command(state_, *message, reply_id);
+      while (!progress.is_done()) {
+        std::optional<Status> task_status = Status();
+        if (Condition* condition = progress.get_condition()) {
+          co_await condition->wait(progress.get_deadline());
+        } else {
+          task_status =
+              co_await Interruptible(progress.take_task(), runner->wait_for_interruption());
+        }
+        progress = runner->resume_command(std::move(task_status));
+      }
+      outcome = runner->finish_command(progress.take_status());
+      return_runner(services_, std::move(runner));
       if (outcome.is_shed && !services_.refusal_pacer.try_send_refusal()) co_await delay_refusal();
       if (outcome.should_close) close_connection("closed by the failCommand fail point");
       if (!state_.is_closed) services_.connection_limiter.set_client(*this, get_client_key(state_));
@@ -216,8 +246,7 @@ void Connection::finish_request() {
   }
   history_.reply_time = services_.runtime.get_scheduler().get_recent_time();
   services_.buffer_budget.set_charge(*this, 0);
-  frame_.clear();
-  frame_.shrink_to_fit();
+  services_.request_buffers.return_buffer(std::exchange(frame_, {}));
   frame_size_ = 0;
   has_request_ = false;
   state_.large_request.reset();
@@ -246,6 +275,7 @@ std::size_t Connection::receive_frame(std::string_view data) {
     // A small request stays in the stream's buffer until it is complete.
     if (*frame_size > data.size() && *frame_size <= small_buffer_bytes) return 0;
     frame_size_ = *frame_size;
+    frame_ = services_.request_buffers.take_buffer();
   }
   CHECK(frame_.size() < frame_size_, "received bytes={} complete frame_size={}", frame_.size(),
         frame_size_);
@@ -312,8 +342,7 @@ void Connection::handle_close(const Error& /*error*/) {
 }
 
 void Connection::handle_drain() {
-  // With thousands of connections, a buffer that is kept has left the CPU's caches by its next use.
-  stream_->release_output_buffer();
+  services_.reply_buffers.return_buffer(stream_->release_output_buffer());
   if (is_awaiting_drain_) state_.changed.notify_one();
 }
 

@@ -19,16 +19,18 @@ Status check_name_is_string(document::ValueView name) {
                     document::get_type_name(name.type()));
 }
 
-Result<std::string> join_name(std::string_view database, std::string_view collection) {
+Result<std::string> join_name(std::string_view database, std::string_view collection,
+                              std::string name = {}) {
   RETURN_IF_ERROR(validate_database_name(database));
   const std::size_t name_bytes = database.size() + 1 + collection.size();
   if (name_bytes > max_collection_name_bytes) {
     return make_error(ErrorCode::invalid_namespace, "namespace of {} bytes exceeds the limit of {}",
                       name_bytes, max_collection_name_bytes);
   }
-  std::string name;
-  name.reserve(name_bytes);
-  name.append(database).append(1, '.').append(collection);
+  name.resize(name_bytes);
+  database.copy(name.data(), database.size());
+  name[database.size()] = '.';
+  collection.copy(name.data() + database.size() + 1, collection.size());
   if (collection.empty() || collection.front() == '.' ||
       std::ranges::any_of(collection,
                           [](char character) { return character == '\0' || character == '$'; })) {
@@ -48,10 +50,10 @@ Status validate_database_name(std::string_view database) {
                     database.substr(0, max_collection_name_bytes));
 }
 
-Result<std::string> make_collection_name(std::string_view database,
-                                         document::ValueView collection) {
+Result<std::string> make_collection_name(std::string_view database, document::ValueView collection,
+                                         std::string buffer) {
   RETURN_IF_ERROR(check_name_is_string(collection));
-  return join_name(database, collection.as_string());
+  return join_name(database, collection.as_string(), std::move(buffer));
 }
 
 Result<std::string> parse_collection_name(document::ValueView name) {

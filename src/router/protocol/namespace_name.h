@@ -16,7 +16,9 @@ inline bool is_config_collection(std::string_view name) { return name.starts_wit
 
 // These fail with invalid_namespace.
 Status validate_database_name(std::string_view database);
-Result<std::string> make_collection_name(std::string_view database, document::ValueView collection);
+// The result reuses the memory of `buffer`.
+Result<std::string> make_collection_name(std::string_view database, document::ValueView collection,
+                                         std::string buffer = {});
 Result<std::string> parse_collection_name(document::ValueView name);
 
 // For a name that the catalog will store. Drivers could not parse a list that holds another.

@@ -1,12 +1,14 @@
 #pragma once
 
 #include "router/context.h"
+#include "router/protocol/operation_storage.h"
 
 namespace waybill::router {
 
 // The path of the main job. If the current find command names one document key, or one shard key
-// with limit 1, reads that document and appends the reply. Otherwise leaves the command to
-// `run_scan`.
-Task<Status> read_by_key_or_scan(Context& context, Task<Status> (*run_scan)(Context&));
+// with limit 1, the operation reads that document and appends the reply. Otherwise it leaves the
+// command to `run_scan`.
+Operation& create_point_read(Context& context, OperationStorage& storage,
+                             Task<Status> (*run_scan)(Context&));
 
 }  // namespace waybill::router

@@ -47,9 +47,9 @@ class ScriptedCluster {
     CHECK(router.start(router_address).ok());
   }
 
-  // Runs a command, given as JSON without $db, on the database "test", and returns its reply.
-  std::string run_command(std::string json) {
-    json.insert(json.size() - 1, ", '$db': 'test'");
+  // Runs a command, given as JSON without $db, and returns its reply.
+  std::string run_command(std::string json, std::string_view database = "test") {
+    json.insert(json.size() - 1, fmt::format(", '$db': '{}'", database));
     const std::string body = document::make_document(json);
     return std::string(*runtime.run_task(client.run_command(body, no_deadline)));
   }
@@ -105,7 +105,6 @@ class ScriptedCluster {
   Router router;
   wire::Client client{runtime, router_address};
 
- private:
   static replication::ReplicaSet make_config_set() {
     replication::ReplicaSet config_set;
     config_set.set_name("config");
@@ -152,6 +151,7 @@ class ScriptedCluster {
     return reply;
   }
 
+ private:
   rpc::Server& add_server(const std::string& name) {
     rpc::Server& server = servers.emplace_back(runtime, rpc::Identity{"cluster", name, name});
     CHECK(server.listen(fmt::format("host:{}", servers.size())).ok());

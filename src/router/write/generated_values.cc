@@ -27,16 +27,16 @@ std::uint32_t estimate_unix_seconds(Runtime& runtime) {
 
 const GeneratedValues::ObjectIdBase& GeneratedValues::get_object_id_base() {
   if (!object_id_base_) {
-    object_id_base_ = {estimate_unix_seconds(services_.runtime), services_.object_id_counter + 1};
-    services_.object_id_counter += statement_count_;
+    object_id_base_ = {estimate_unix_seconds(services_->runtime), services_->object_id_counter + 1};
+    services_->object_id_counter += statement_count_;
   }
   return *object_id_base_;
 }
 
 std::uint64_t GeneratedValues::get_timestamp_base() {
   if (!timestamp_base_) {
-    timestamp_base_ = to_underlying(services_.runtime.generate_hybrid_time());
-    services_.runtime.get_hybrid_clock().observe_time(
+    timestamp_base_ = to_underlying(services_->runtime.generate_hybrid_time());
+    services_->runtime.get_hybrid_clock().observe_time(
         HybridTime{*timestamp_base_ + statement_count_ - 1});
   }
   return *timestamp_base_;

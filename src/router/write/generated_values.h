@@ -16,7 +16,7 @@ namespace waybill::router {
 class GeneratedValues {
  public:
   GeneratedValues(Services& services, std::size_t statement_count)
-      : services_(services), statement_count_(statement_count) {}
+      : services_(&services), statement_count_(statement_count) {}
 
   document::ObjectId get_object_id(std::size_t statement_index);
   // Returns true if `document` has changed.
@@ -37,7 +37,7 @@ class GeneratedValues {
   const ObjectIdBase& get_object_id_base();
   std::uint64_t get_timestamp_base();
 
-  Services& services_;
+  Services* services_;
   std::size_t statement_count_;
   std::optional<ObjectIdBase> object_id_base_;
   std::optional<std::uint64_t> timestamp_base_;

@@ -51,16 +51,19 @@ void fill_write_request(const Dispatcher& dispatcher, const routing::RoutingTabl
   }
 }
 
-Result<messages::WriteReply> check_write_reply(Result<messages::WriteReply> reply,
-                                               const messages::WriteRequest& request) {
-  if (!reply.ok() ||
-      (reply->results_size() > 0 && reply->results_size() <= request.statements_size())) {
-    return reply;
-  }
+Status check_result_count(const messages::WriteReply& reply,
+                          const messages::WriteRequest& request) {
+  if (reply.results_size() > 0 && reply.results_size() <= request.statements_size()) return {};
   Error error = make_error(ErrorCode::protocol_error, "a shard sent {} results for {} statements",
-                           reply->results_size(), request.statements_size());
+                           reply.results_size(), request.statements_size());
   error.outcome_unknown = true;
   return error;
+}
+
+Result<messages::WriteReply> check_write_reply(Result<messages::WriteReply> reply,
+                                               const messages::WriteRequest& request) {
+  if (reply.ok()) RETURN_IF_ERROR(check_result_count(*reply, request));
+  return reply;
 }
 
 void encode_statement(WriteCommand& command, std::size_t index, messages::Statement& message) {

@@ -12,7 +12,9 @@ void fill_write_request(const Dispatcher& dispatcher, const routing::RoutingTabl
                         messages::WriteRequest& request);
 void fill_identity(const WriteIdentity& identity, messages::WriteIdentity& message);
 
-// Turns a reply whose results do not fit `request` into an error.
+// Fails if the results of `reply` do not fit `request`.
+Status check_result_count(const messages::WriteReply& reply, const messages::WriteRequest& request);
+// Turns such a reply into that error.
 Result<messages::WriteReply> check_write_reply(Result<messages::WriteReply> reply,
                                                const messages::WriteRequest& request);
 

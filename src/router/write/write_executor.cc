@@ -2,28 +2,21 @@
 
 #include <algorithm>
 
-#include "base/scoped_count.h"
 #include "messages/lost_ranges.h"
-#include "messages/write_error.h"
 #include "query/matcher.h"
 #include "query/projection.h"
 #include "query/sort.h"
 #include "query/update.h"
 #include "router/dispatch/config_calls.h"
 #include "router/evaluation.h"
-#include "router/write/keyless_write.h"
 #include "router/write/multi_write.h"
 #include "router/write/statement_encoding.h"
 
 namespace waybill::router {
 namespace {
 
-// The statements of one round that go to one shard.
-struct ShardBatch {
-  ShardId shard{};
-  messages::WriteRequest request;
-};
-using ShardBatches = absl::InlinedVector<ShardBatch, 1>;
+// The memory of a larger round is freed when the round ends.
+constexpr std::size_t max_reused_round_bytes = 16 * kibibyte;
 
 // The reply must list the `_id` of each upsert. An upsert is refused once those of the earlier
 // statements exceed this, which leaves room for a write error of every statement.
@@ -68,111 +61,151 @@ Status compile_statement(const messages::Statement& statement, const query::Quer
   return {};
 }
 
-// Runs a command in rounds. A round sends the next statements that each have one owner, grouped by
-// shard. A statement that involves several shards runs alone, between rounds.
-class WriteExecutor {
- public:
-  WriteExecutor(Context& context, WriteCommand& command)
-      : context_(context),
-        command_(command),
-        dispatcher_(context, context.request.collection_name) {}
+// Unlike RemoveLast, it frees the statement's memory.
+void delete_last_statement(messages::WriteRequest& request) {
+  request.mutable_statements()->DeleteSubrange(request.statements_size() - 1, 1);
+}
 
-  Task<Status> run_rounds();
-  // A collection refuses the txnNumber of a command that found it missing, with `error`. Repeats
-  // the reply of that command, or returns `error` if this is not its retry.
-  Task<Status> repeat_absent_reply(Error error);
-  void move_large_permit(LargeStatementQueues::Permit& target) {
-    if (large_permit_ && *large_permit_) target.emplace(**std::move(large_permit_));
+// The user's name is part of a driver's session, so one user cannot use another's retry records.
+WriteIdentity make_driver_identity(const Context& context) {
+  WriteIdentity identity{std::string(context.request.session_id),
+                         *context.request.transaction_number};
+  if (!context.connection.user_name.empty()) {
+    append_little_endian(identity.session, compute_checksum(context.connection.user_name));
   }
+  return identity;
+}
 
- private:
-  // Such a statement begins a round, because its document is copied beforehand.
-  bool is_large(const WriteStatement& statement) const {
-    return statement.document.bytes().size() >= context_.services.options.write_round_bytes;
+bool may_have_been_applied(const WriteStatement& statement) {
+  return statement.is_in_doubt || (statement.result && statement.result->count() > 0);
+}
+
+// If a full disk or a lost range ended a command after some of its statements were applied, makes
+// `error` the result of the others. Requires a command that no other router can have sent.
+bool fail_pending_statements(WriteCommand& command, const Error& error) {
+  if ((error.code != ErrorCode::out_of_disk_space && error.code != messages::range_lost_code) ||
+      error.outcome_unknown ||
+      std::ranges::any_of(command.statements, &WriteStatement::is_in_doubt) ||
+      std::ranges::none_of(command.statements, may_have_been_applied)) {
+    return false;
   }
-  Task<Status> prepare_large_statement(const CollectionView& view);
-  // Moves first_pending_index_ past finished statements. Returns false if none remains to run.
-  bool advance_to_pending();
-  Result<ShardBatches> plan_round(const CollectionView& view);
-  // Fails the next pending upserts, for whose `_id`s the reply has no room.
-  Status refuse_upserts();
-  // Returns the statement's owner, or nullopt if it needs a protocol across shards. Sets
-  // needs_revalidation_ if it fails with an error that a current table may not give.
-  Result<std::optional<ShardId>> target_statement(const CollectionView& view, std::size_t index,
-                                                  messages::Statement& message);
-  // Has an owner confirm `view` and sets revalidated_view_, or records the owner's refusal.
-  Task<> revalidate_shard_key(const CollectionView& view);
-  // Counts the command as a writer of `key`, and makes it bulk work if that has too many.
-  void record_written_key(std::string_view key, ShardId shard);
-  Task<> send_batches(ShardBatches& batches);
-  // Returns false if the batch failed.
-  bool accept_reply(const ShardBatch& batch, Result<messages::WriteReply> reply);
-  Task<Status> run_alone(const CollectionView& view);
-  Task<Status> agree_on_generated_values(const CollectionView& view);
-  Task<Status> handle_absent_collection();
-  // Fails without a creation if the command may have been applied before a drop or a rename.
-  // Returns false if the outcome of the creation is unknown; the next attempt looks the collection
-  // up.
-  Task<Result<bool>> create_absent_collection();
-  bool can_insert() const;
-  Task<> report_no_matches();
-  // Has the config service log that a driver's write matched nothing, unless another router's
-  // attempt preceded the drop. Returns false if the collection exists again.
-  Task<Result<bool>> record_absent_write();
-  Task<Status> check_syntax(const WriteStatement& statement);
-  Error make_doubt_error() const;
+  messages::ErrorSizeLimit error_size_limit;
+  for (WriteStatement& statement : command.statements) {
+    if (!statement.result) statement.result = messages::make_failed_result(error);
+    if (command.is_ordered && statement.result->has_error()) break;
+    error_size_limit.limit_error(*statement.result);
+  }
+  return true;
+}
 
-  Context& context_;
-  WriteCommand& command_;
-  Dispatcher dispatcher_;
-  std::size_t first_pending_index_ = 0;
-  // Of the statements before first_pending_index_.
-  std::size_t upserted_bytes_ = 0;
-  messages::ErrorSizeLimit error_size_limit_;
-  // Set once the first pending statement, if it is large, has waited for its turn.
-  std::optional<LargeStatementQueues::Permit> large_permit_;
-  bool was_large_statement_refused_ = false;
-  // Of the first pending statement.
-  KeylessState keyless_state_;
-  std::optional<ScopedCount> key_write_count_;
-  bool needs_revalidation_ = false;
-  // Of the filters that this round has parsed, and of their intervals. It bounds the round's time.
-  std::size_t planned_bytes_ = 0;
-  CollectionView revalidated_view_;
-  std::size_t revalidation_count_ = 0;
-};
+}  // namespace
 
-Task<Status> WriteExecutor::run_rounds() {
-  while (advance_to_pending()) {
-    CO_ASSIGN_OR_RETURN(const CollectionView view, co_await dispatcher_.begin_attempt());
-    if (!view.exists()) {
-      CO_RETURN_IF_ERROR(co_await handle_absent_collection());
-      continue;
+WriteExecutor::WriteExecutor(Context& context, WriteCommand& command, ReusedMessages& messages)
+    : context_(context),
+      command_(command),
+      messages_(messages),
+      dispatcher_(context, context.request.collection_name) {}
+
+Progress WriteExecutor::run_step(Status task_status) {
+  if (stage_ == Stage::unstarted) {
+    RETURN_IF_ERROR(start_command());
+    stage_ = Stage::rounds;
+  }
+  if (stage_ == Stage::absent_reply) return finish_command(std::move(task_status));
+  Progress progress = run_rounds(std::move(task_status));
+  if (!progress.is_done()) return progress;
+  Status status = progress.take_status();
+  if (!uses_pool() && !status.ok() && status.error().code == ErrorCode::query_plan_killed) {
+    stage_ = Stage::absent_reply;
+    return repeat_absent_reply(std::move(status).error());
+  }
+  return finish_command(std::move(status));
+}
+
+Status WriteExecutor::start_command() {
+  Services& services = context_.services;
+  if (!uses_pool()) {
+    RETURN_IF_ERROR(services.session_limiter.admit_session(
+        context_.request.session_id, context_.start_time, context_.connection.session_usage,
+        services.connection_count));
+  }
+  command_.identity =
+      uses_pool() ? services.sessions.acquire_identity() : make_driver_identity(context_);
+  command_.generated_values.emplace(services, command_.statements.size());
+  // Only a driver's batch interface sends an unordered write, also for a load's last document.
+  context_.admission.is_bulk = command_.statements.size() > 1 ||
+                               command_.statements.front().is_multi || !command_.is_ordered;
+  return {};
+}
+
+Status WriteExecutor::finish_command(Status status) {
+  if (uses_pool()) context_.services.sessions.release_identity(std::move(command_.identity));
+  if (!status.ok() && uses_pool() && fail_pending_statements(command_, status.error())) status = {};
+  if (status.ok()) {
+    CHECK(command_.statements.front().result, "a write of {} statements succeeded without a result",
+          command_.statements.size());
+    return status;
+  }
+  // The unknown outcome of a look-up or of a config request is not that of the write.
+  status.error().outcome_unknown =
+      (status.error().outcome_unknown && !is_internal_code(status.error().code)) ||
+      std::ranges::any_of(command_.statements, may_have_been_applied);
+  return status;
+}
+
+Progress WriteExecutor::run_rounds(Status task_status) {
+  if (!call_ && !task_status.ok()) return task_status;
+  while (true) {
+    if (call_) {
+      Progress progress = call_->run_step(std::exchange(task_status, {}));
+      if (!progress.is_done()) return progress;
+      finish_single_batch(progress.take_status());
     }
+    if (!advance_to_pending()) return {};
+    if (!dispatcher_.try_begin_attempt(view_)) return dispatcher_.prepare_attempt();
+    if (!view_.exists()) return handle_absent_collection();
     if (const WriteStatement& first = command_.statements[first_pending_index_];
         is_large(first) && first.document_copy.empty()) {
-      CO_RETURN_IF_ERROR(co_await prepare_large_statement(view));
-      continue;
+      return prepare_large_statement(view_);
     }
-    CO_ASSIGN_OR_RETURN(ShardBatches batches, plan_round(view));
-    if (batches.size() == 1) {
-      ShardBatch& batch = batches.front();
-      const bool has_permit = large_permit_ && *large_permit_;
-      if (has_permit) batch.request.mutable_header()->set_skips_queue(true);
-      Result<messages::WriteReply> reply = co_await dispatcher_.call_primary(
-          messages::shard_methods::write_documents, batch.shard, batch.request);
-      was_large_statement_refused_ = has_permit && !reply.ok() && !reply.error().outcome_unknown;
-      if (was_large_statement_refused_) large_permit_.reset();
-      if (accept_reply(batch, std::move(reply))) dispatcher_.record_progress();
-    } else if (!batches.empty()) {
-      co_await send_batches(batches);
+    RETURN_IF_ERROR(plan_round(view_));
+    if (batches_.size() == 1) {
+      start_single_batch();
+    } else if (!batches_.empty()) {
+      return add_status(send_batches());
     } else if (needs_revalidation_) {
-      co_await revalidate_shard_key(view);
+      return add_status(revalidate_shard_key(view_));
     } else if (!command_.statements[first_pending_index_].result) {
-      CO_RETURN_IF_ERROR(co_await run_alone(view));
+      return run_alone(view_);
     }
   }
-  co_return {};
+}
+
+void WriteExecutor::start_single_batch() {
+  const ShardBatch& batch = batches_.front();
+  if (has_large_permit()) batch.request->mutable_header()->set_skips_queue(true);
+  call_.emplace(dispatcher_, dispatcher_.plan_primary_call(batch.shard, RequestKind::write),
+                messages::shard_methods::write_documents, *batch.request, messages_.write_reply);
+}
+
+void WriteExecutor::finish_single_batch(Status status) {
+  if (status.ok()) call_->record_reply(messages_.write_reply);
+  call_.reset();
+  was_large_statement_refused_ =
+      has_large_permit() && !status.ok() && !status.error().outcome_unknown;
+  if (was_large_statement_refused_) large_permit_.reset();
+  if (accept_reply(batches_.front(), std::move(status), messages_.write_reply)) {
+    dispatcher_.record_progress();
+  }
+  end_round();
+}
+
+void WriteExecutor::end_round() {
+  batches_.clear();
+  further_requests_.clear();
+  if (std::exchange(round_bytes_, 0) > max_reused_round_bytes) {
+    messages_.write_request = messages::WriteRequest();
+  }
 }
 
 Task<Status> WriteExecutor::prepare_large_statement(const CollectionView& view) {
@@ -214,14 +247,13 @@ bool WriteExecutor::advance_to_pending() {
   return false;
 }
 
-Result<ShardBatches> WriteExecutor::plan_round(const CollectionView& view) {
+Status WriteExecutor::plan_round(const CollectionView& view) {
   const Options& options = context_.services.options;
-  Result<ShardBatches> round = ShardBatches();
-  ShardBatches& batches = *round;
+  messages::WriteRequest& first_request = messages_.write_request;
+  first_request.Clear();
   needs_revalidation_ = false;
   planned_bytes_ = 0;
   std::size_t statement_count = 0;
-  std::size_t bytes = 0;
   std::size_t upserted_bytes = upserted_bytes_;
   for (std::size_t index = first_pending_index_; index < command_.statements.size(); ++index) {
     WriteStatement& statement = command_.statements[index];
@@ -234,12 +266,14 @@ Result<ShardBatches> WriteExecutor::plan_round(const CollectionView& view) {
       break;
     }
     if (index > first_pending_index_ && is_large(statement)) break;
-    auto message = std::make_unique<messages::Statement>();
-    const Result<std::optional<ShardId>> target = target_statement(view, index, *message);
+    // Most statements belong to the first batch, and the others are moved.
+    messages::Statement& message = *first_request.add_statements();
+    const Result<std::optional<ShardId>> target = target_statement(view, index, message);
+    if (!target.ok() || !target->has_value()) delete_last_statement(first_request);
     if (!target.ok()) {
       // The statement had a target earlier, so the shard key has changed.
       if (statement.is_in_doubt) return make_doubt_error();
-      if (command_.is_ordered && !batches.empty()) break;
+      if (command_.is_ordered && !batches_.empty()) break;
       if (needs_revalidation_) break;
       statement.result = messages::make_failed_result(target.error());
       if (command_.is_ordered) break;
@@ -247,21 +281,27 @@ Result<ShardBatches> WriteExecutor::plan_round(const CollectionView& view) {
     }
     if (!target->has_value()) break;
     const ShardId shard = **target;
-    auto* batch = std::ranges::find(batches, shard, &ShardBatch::shard);
-    if (batch == batches.end()) {
-      if (command_.is_ordered && !batches.empty()) break;
-      batch = &batches.emplace_back();
-      batch->shard = shard;
-      fill_write_request(dispatcher_, *view.table, shard, command_, batch->request);
+    auto* batch = std::ranges::find(batches_, shard, &ShardBatch::shard);
+    if (batch == batches_.end()) {
+      if (command_.is_ordered && !batches_.empty()) {
+        delete_last_statement(first_request);
+        break;
+      }
+      batch = &batches_.emplace_back(ShardBatch{
+          shard, batches_.empty() ? &first_request : &further_requests_.emplace_front()});
+      fill_write_request(dispatcher_, *view.table, shard, command_, *batch->request);
     }
-    batch->request.mutable_statements()->AddAllocated(message.release());
-    bytes += statement.document.bytes().size() + statement.filter.bytes().size();
+    if (batch->request != &first_request) {
+      batch->request->mutable_statements()->AddAllocated(
+          first_request.mutable_statements()->ReleaseLast());
+    }
+    round_bytes_ += statement.document.bytes().size() + statement.filter.bytes().size();
     if (++statement_count >= options.write_round_statement_count ||
-        bytes >= options.write_round_bytes || planned_bytes_ >= work_sizes::slice_bytes) {
+        round_bytes_ >= options.write_round_bytes || planned_bytes_ >= work_sizes::slice_bytes) {
       break;
     }
   }
-  return round;
+  return {};
 }
 
 Status WriteExecutor::refuse_upserts() {
@@ -300,7 +340,8 @@ Result<std::optional<ShardId>> WriteExecutor::target_statement(const CollectionV
   }
   if (statement.is_multi || is_keyless_upsert(statement, view)) return std::nullopt;
   encode_statement(command_, index, message);
-  std::optional<query::PointKey> point = query::select_point_key(statement.filter, *view.pattern);
+  std::optional<query::PointKey> point = query::select_point_key(
+      statement.filter, *view.pattern, std::exchange(*message.mutable_key(), {}));
   if (point && point->is_document_key) {
     const ShardId shard = view.table->find_owner(point->key);
     if (command_.statements.size() == 1) record_written_key(point->key, shard);
@@ -361,37 +402,42 @@ void WriteExecutor::record_written_key(std::string_view key, ShardId shard) {
   context_.connection.has_contended_write = true;
 }
 
-Task<> WriteExecutor::send_batches(ShardBatches& batches) {
+Task<> WriteExecutor::send_batches() {
   std::vector<Task<Result<messages::WriteReply>>> calls;
-  for (const ShardBatch& batch : batches) {
+  for (const ShardBatch& batch : batches_) {
     calls.push_back(dispatcher_.call_primary(messages::shard_methods::write_documents, batch.shard,
-                                             batch.request));
+                                             *batch.request));
   }
   std::vector<Result<messages::WriteReply>> replies =
       co_await when_all(context_.services.runtime, std::move(calls));
   bool has_progress = false;
-  for (std::size_t index = 0; index < batches.size(); ++index) {
-    has_progress |= accept_reply(batches[index], std::move(replies[index]));
+  for (std::size_t index = 0; index < batches_.size(); ++index) {
+    Result<messages::WriteReply>& reply = replies[index];
+    has_progress |=
+        reply.ok() ? accept_reply(batches_[index], {}, *reply)
+                   : accept_reply(batches_[index], std::move(reply).error(), messages_.write_reply);
   }
   if (has_progress) dispatcher_.record_partial_progress();
+  end_round();
 }
 
-bool WriteExecutor::accept_reply(const ShardBatch& batch, Result<messages::WriteReply> reply) {
-  const auto& messages = batch.request.statements();
-  reply = check_write_reply(std::move(reply), batch.request);
-  if (!reply.ok()) {
+bool WriteExecutor::accept_reply(const ShardBatch& batch, Status status,
+                                 messages::WriteReply& reply) {
+  const auto& messages = batch.request->statements();
+  if (status.ok()) status = check_result_count(reply, *batch.request);
+  if (!status.ok()) {
     for (const messages::Statement& message : messages) {
-      command_.statements[message.index()].is_in_doubt |= reply.error().outcome_unknown;
+      command_.statements[message.index()].is_in_doubt |= status.error().outcome_unknown;
     }
-    dispatcher_.record_failure(std::move(reply).error());
+    dispatcher_.record_failure(std::move(status).error());
     return false;
   }
-  context_.observe_operation_time(reply->operation_time());
-  for (int position = 0; position < reply->results_size(); ++position) {
+  context_.observe_operation_time(reply.operation_time());
+  for (int position = 0; position < reply.results_size(); ++position) {
     WriteStatement& statement = command_.statements[messages[position].index()];
     CHECK(!statement.result, "statement {} was sent after it had a result",
           messages[position].index());
-    statement.result = std::move(*reply->mutable_results(position));
+    statement.result = std::move(*reply.mutable_results(position));
     statement.is_in_doubt = false;
   }
   return true;
@@ -542,72 +588,10 @@ Error WriteExecutor::make_doubt_error() const {
   return error;
 }
 
-// The user's name is part of a driver's session, so one user cannot use another's retry records.
-WriteIdentity make_driver_identity(const Context& context) {
-  WriteIdentity identity{std::string(context.request.session_id),
-                         *context.request.transaction_number};
-  if (!context.connection.user_name.empty()) {
-    append_little_endian(identity.session, compute_checksum(context.connection.user_name));
-  }
-  return identity;
-}
-
-bool may_have_been_applied(const WriteStatement& statement) {
-  return statement.is_in_doubt || (statement.result && statement.result->count() > 0);
-}
-
-// If a full disk or a lost range ended a command after some of its statements were applied, makes
-// `error` the result of the others. Requires a command that no other router can have sent.
-bool fail_pending_statements(WriteCommand& command, const Error& error) {
-  if ((error.code != ErrorCode::out_of_disk_space && error.code != messages::range_lost_code) ||
-      error.outcome_unknown ||
-      std::ranges::any_of(command.statements, &WriteStatement::is_in_doubt) ||
-      std::ranges::none_of(command.statements, may_have_been_applied)) {
-    return false;
-  }
-  messages::ErrorSizeLimit error_size_limit;
-  for (WriteStatement& statement : command.statements) {
-    if (!statement.result) statement.result = messages::make_failed_result(error);
-    if (command.is_ordered && statement.result->has_error()) break;
-    error_size_limit.limit_error(*statement.result);
-  }
-  return true;
-}
-
-}  // namespace
-
-Task<Status> execute_write(Context& context, WriteCommand& command,
-                           LargeStatementQueues::Permit* last_permit) {
-  const bool uses_pool = !context.request.transaction_number;
-  if (!uses_pool) {
-    CO_RETURN_IF_ERROR(context.services.session_limiter.admit_session(
-        context.request.session_id, context.start_time, context.connection.session_usage,
-        context.services.connection_count));
-  }
-  command.identity =
-      uses_pool ? context.services.sessions.acquire_identity() : make_driver_identity(context);
-  command.generated_values.emplace(context.services, command.statements.size());
-  // Only a driver's batch interface sends an unordered write, also for a load's last document.
-  context.admission.is_bulk =
-      command.statements.size() > 1 || command.statements.front().is_multi || !command.is_ordered;
-  WriteExecutor executor(context, command);
-  Status status = co_await executor.run_rounds();
-  if (!uses_pool && !status.ok() && status.error().code == ErrorCode::query_plan_killed) {
-    status = co_await executor.repeat_absent_reply(status.error());
-  }
-  if (last_permit != nullptr) executor.move_large_permit(*last_permit);
-  if (uses_pool) context.services.sessions.release_identity(std::move(command.identity));
-  if (!status.ok() && uses_pool && fail_pending_statements(command, status.error())) status = {};
-  if (status.ok()) {
-    CHECK(command.statements.front().result, "a write of {} statements succeeded without a result",
-          command.statements.size());
-    co_return status;
-  }
-  // The unknown outcome of a look-up or of a config request is not that of the write.
-  status.error().outcome_unknown =
-      (status.error().outcome_unknown && !is_internal_code(status.error().code)) ||
-      std::ranges::any_of(command.statements, may_have_been_applied);
-  co_return status;
+Task<Status> execute_write(Context& context, WriteCommand& command) {
+  ReusedMessages messages;
+  WriteExecutor executor(context, command, messages);
+  co_return co_await run_operation(executor);
 }
 
 }  // namespace waybill::router

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/bytes.h"
+
+namespace waybill::router {
+
+// Small buffers that connections share. With thousands of connections, one that a connection kept
+// would have left the CPU's caches by its next use, so the most recently returned is taken first.
+class BufferPool {
+ public:
+  // The result is empty, and usually has capacity.
+  std::string take_buffer() {
+    if (buffers_.empty()) return {};
+    std::string buffer = std::move(buffers_.back());
+    buffers_.pop_back();
+    return buffer;
+  }
+
+  void return_buffer(std::string buffer) {
+    if (buffer.capacity() <= std::string().capacity() || buffer.capacity() > max_buffer_bytes ||
+        buffers_.size() == max_buffer_count) {
+      return;
+    }
+    buffer.clear();
+    buffers_.push_back(std::move(buffer));
+  }
+
+ private:
+  static constexpr std::size_t max_buffer_bytes = 8 * kibibyte;
+  static constexpr std::size_t max_buffer_count = 128;
+
+  std::vector<std::string> buffers_;
+};
+
+}  // namespace waybill::router
