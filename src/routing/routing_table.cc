@@ -6,6 +6,16 @@
 #include "routing/routing_delta.h"
 
 namespace waybill::routing {
+namespace {
+
+// A smaller table is searched quickly, and indexing a larger one would block the loop for more than
+// a few milliseconds.
+constexpr std::size_t min_indexed_range_count = 16;
+constexpr std::size_t max_indexed_range_count = 200'000;
+// Indexing this many ranges takes less time than one look-up in ranges_.
+constexpr std::size_t indexed_ranges_per_lookup = 16;
+
+}  // namespace
 
 Result<RoutingTable> RoutingTable::create(const RoutingDelta& full_map) {
   RETURN_IF_ERROR(validate_delta(full_map));
@@ -24,7 +34,21 @@ Result<RoutingTable> RoutingTable::create(const RoutingDelta& full_map) {
 }
 
 ShardId RoutingTable::find_owner(std::string_view key) const {
+  if (owner_index_) {
+    if (const std::optional<ShardId> owner = owner_index_->find_owner(key)) return *owner;
+  } else if (++unindexed_lookup_count_ * indexed_ranges_per_lookup > ranges_.size()) {
+    build_owner_index();
+  }
   return find_containing(key)->second.shard;
+}
+
+void RoutingTable::build_owner_index() const {
+  if (ranges_.size() < min_indexed_range_count || ranges_.size() > max_indexed_range_count) return;
+  auto range = std::next(ranges_.begin());
+  OwnerIndex& index =
+      owner_index_.emplace(range->first, ranges_.rbegin()->first, ranges_.begin()->second.shard);
+  for (; range != ranges_.end(); ++range) index.add_range(range->first, range->second.shard);
+  index.finish();
 }
 
 RangeView RoutingTable::find_range(std::string_view key) const {
@@ -116,6 +140,8 @@ RangeView RoutingTable::make_view(Ranges::const_iterator range) const {
 
 // A run begins and ends at a bound of an unchanged range, which this table therefore has.
 void RoutingTable::replace_ranges(const RangeRun& run) {
+  owner_index_.reset();
+  unindexed_lookup_count_ = 0;
   const std::string& max = *run.bounds().rbegin();
   auto position = ranges_.lower_bound(std::string_view(run.bounds(0)));
   while (position != ranges_.end() && std::string_view(position->first) < max) {

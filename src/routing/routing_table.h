@@ -5,6 +5,7 @@
 
 #include <compare>
 #include <cstddef>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -12,6 +13,7 @@
 #include "base/identifiers.h"
 #include "base/result.h"
 #include "document/key_interval.h"
+#include "routing/owner_index.h"
 #include "routing/routing.pb.h"
 
 namespace waybill::routing {
@@ -113,6 +115,7 @@ class RoutingTable {
 
   Ranges::const_iterator find_containing(std::string_view key) const;
   RangeView make_view(Ranges::const_iterator range) const;
+  void build_owner_index() const;
   void set_metadata(const CollectionMetadata& metadata);
   void replace_ranges(const RangeRun& run);
   void install_delta(const RoutingDelta& delta);
@@ -123,6 +126,9 @@ class RoutingTable {
   RoutingVersion rename_version_{};
   Ranges ranges_;
   absl::btree_map<ShardId, ShardState> shards_;
+  // A cache of ranges_, which find_owner builds once that takes less time than its look-ups have.
+  mutable std::optional<OwnerIndex> owner_index_;
+  mutable std::size_t unindexed_lookup_count_ = 0;
 };
 
 }  // namespace waybill::routing

@@ -2,6 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
+#include <set>
+
+#include "base/bytes.h"
 #include "routing/routing_delta.h"
 #include "routing/testing/sample_maps.h"
 
@@ -18,6 +22,41 @@ TEST(RoutingTable, FindsRangesAtAndBetweenBounds) {
   EXPECT_EQ(table.find_range("z").max, document::key_space_max);
   EXPECT_EQ(table.find_range_below("p").min, "g");
   EXPECT_EQ(table.find_range_below(document::key_space_max).min, "p");
+}
+
+// The keys have few distinct bytes, so many share the eight that an OwnerIndex compares.
+TEST(RoutingTable, FindsTheOwnerOfTheContainingRangeAlsoAfterAMove) {
+  std::mt19937 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  const auto generate_key = [&](std::string key) {
+    for (std::size_t count = random() % 12; count > 0; --count) key += "\0ab\xff"[random() % 4];
+    return key;
+  };
+  for (const std::size_t bound_count : {15, 16, 255, 256, 5000}) {
+    std::set<std::string> bounds;
+    while (bounds.size() < bound_count) bounds.insert(generate_key("prefix"));
+    RoutingDelta map = make_sample_full_map(7, 1);
+    map.clear_runs();
+    bounds.emplace(document::key_space_max);
+    std::string_view min = document::key_space_min;
+    for (const std::string& max : bounds) {
+      append_range(map,
+                   {std::exchange(min, max), max, ShardId(1 + random() % 2), RoutingVersion{1}});
+    }
+    RoutingTable table = RoutingTable::create(map).value();
+    for (std::uint64_t version = 1; version <= 3; ++version) {
+      for (int count = 0; count < 20'000; ++count) {
+        const std::string key = generate_key(count % 8 == 0 ? "prefi" : "prefix");
+        ASSERT_EQ(table.find_owner(key), table.find_range(key).shard) << to_hex(key);
+      }
+      RangeView range = table.find_range(generate_key("prefix"));
+      range.shard = ShardId{3};
+      range.version = RoutingVersion{version + 1};
+      RoutingDelta move = make_sample_move(7, version, version + 1);
+      move.clear_runs();
+      append_range(move, range);
+      ASSERT_TRUE(table.apply_delta(move).ok());
+    }
+  }
 }
 
 TEST(RoutingTable, VisitsOnlyOverlappingRanges) {
