@@ -4,6 +4,7 @@
 #include <netinet/tcp.h>
 
 #include "base/bytes.h"
+#include "base/prefetch.h"
 #include "runtime/executor.h"
 #include "runtime/real/socket_network.h"
 #include "runtime/real/socket_readiness.h"
@@ -18,6 +19,8 @@ constexpr int client_keep_alive_seconds = 5;
 constexpr std::size_t large_transfer_bytes = 128 * kibibyte;
 // Edge-triggered, because a paused stream leaves its input unread.
 constexpr std::uint32_t urgent_events = EPOLLIN | EPOLLOUT | EPOLLET;
+// The fields of a typical StreamHandler that every input uses.
+constexpr std::size_t prefetched_handler_bytes = 512;
 // A drained output buffer keeps at most this capacity.
 constexpr std::size_t max_idle_buffer_bytes = 256 * kibibyte;
 
@@ -149,8 +152,6 @@ Task<Status> SocketStream::secure_socket(FileDescriptor socket, TlsContext conte
   CO_ASSIGN_OR_RETURN(TlsSocket secured, *std::move(result));
   tls_ = std::move(secured.session);
   attach_socket(std::move(secured.socket));
-  // The handshake may have read the first input ahead.
-  request_delivery();
   co_return {};
 }
 
@@ -267,6 +268,8 @@ bool SocketStream::receive_input() {
 
 bool SocketStream::receive_some_input() {
   has_large_input_ = false;
+  // The system call takes longer than these loads.
+  prefetch_bytes(get_handler(), prefetched_handler_bytes);
   for (std::size_t total_bytes = 0; total_bytes < large_transfer_bytes;) {
     const std::span<char> reserved = get_reserved_input();
     std::span<char> buffer = reserved.empty() ? environment_.read_buffer : reserved;

@@ -5,6 +5,8 @@
 
 #include <array>
 
+#include "runtime/real/tls_records.h"
+
 namespace waybill {
 namespace {
 
@@ -18,20 +20,81 @@ Error take_tls_error(ErrorCode code, std::string_view subject) {
 
 }  // namespace
 
-TlsSession::TlsSession(ssl_st* session) : session_(session, SSL_free) {}
+struct TlsSession::TrafficSecrets {
+  struct Secret {
+    std::string_view get_bytes() const {
+      return {reinterpret_cast<const char*>(bytes.data()), size};
+    }
+
+    std::array<unsigned char, EVP_MAX_MD_SIZE> bytes{};
+    std::size_t size = 0;
+  };
+
+  ~TrafficSecrets() { OPENSSL_cleanse(this, sizeof(*this)); }
+
+  Secret client;
+  Secret server;
+};
+
+TlsSession::TlsSession(ssl_st* session)
+    : session_(session, SSL_free), secrets_(std::make_unique<TrafficSecrets>()) {
+  CHECK(SSL_set_app_data(session, secrets_.get()) == 1);
+}
+
+TlsSession::TlsSession(TlsSession&&) noexcept = default;
+TlsSession& TlsSession::operator=(TlsSession&&) noexcept = default;
+TlsSession::~TlsSession() = default;
+
+// A line has a label, the client's random value and the secret, in hexadecimal.
+void TlsSession::record_secret(const ssl_st* session, const char* line) {
+  auto* secrets = static_cast<TrafficSecrets*>(SSL_get_app_data(session));
+  const std::string_view text = line;
+  const bool is_client = text.starts_with("CLIENT_TRAFFIC_SECRET_0 ");
+  if (secrets == nullptr || (!is_client && !text.starts_with("SERVER_TRAFFIC_SECRET_0 "))) return;
+  TrafficSecrets::Secret& secret = is_client ? secrets->client : secrets->server;
+  CHECK(OPENSSL_hexstr2buf_ex(secret.bytes.data(), secret.bytes.size(), &secret.size,
+                              line + text.rfind(' ') + 1, '\0') == 1);
+}
 
 Status TlsSession::advance_handshake() {
   RETURN_IF_ERROR(convert_result(SSL_do_handshake(session_.get()), 0));
+  if (is_established()) finish_handshake();
   return {};
 }
 
+void TlsSession::finish_handshake() {
+  SSL* session = session_.get();
+  const std::unique_ptr<TrafficSecrets> secrets = std::move(secrets_);
+  CHECK(SSL_set_app_data(session, nullptr) == 1);
+  const SSL_CIPHER* suite = SSL_get_current_cipher(session);
+  const int cipher_id = SSL_CIPHER_get_cipher_nid(suite);
+  if (SSL_version(session) != TLS1_3_VERSION ||
+      (cipher_id != NID_aes_128_gcm && cipher_id != NID_aes_256_gcm &&
+       cipher_id != NID_chacha20_poly1305)) {
+    SSL_set_read_ahead(session, 1);
+    return;
+  }
+  // Without read-ahead and session tickets, OpenSSL has used neither secret.
+  CHECK(SSL_has_pending(session) == 0);
+  const bool is_client = SSL_is_server(session) == 0;
+  records_ = std::make_unique<TlsRecords>(
+      SSL_get_fd(session),
+      TlsRecords::Parameters{EVP_get_cipherbynid(cipher_id), SSL_CIPHER_get_handshake_digest(suite),
+                             (is_client ? secrets->server : secrets->client).get_bytes(),
+                             (is_client ? secrets->client : secrets->server).get_bytes(),
+                             is_client});
+  session_.reset();
+}
+
 Result<std::size_t> TlsSession::read_some(std::span<char> buffer) {
+  if (records_) return records_->read_some(buffer);
   std::size_t byte_count = 0;
   const int result = SSL_read_ex(session_.get(), buffer.data(), buffer.size(), &byte_count);
   return convert_result(result, byte_count);
 }
 
 Result<std::size_t> TlsSession::write_some(std::string_view bytes) {
+  if (records_) return records_->write_some(bytes);
   std::size_t byte_count = 0;
   const int result = SSL_write_ex(session_.get(), bytes.data(), bytes.size(), &byte_count);
   return convert_result(result, byte_count);
@@ -49,9 +112,17 @@ Result<std::size_t> TlsSession::convert_result(int result, std::size_t byte_coun
   return failure;
 }
 
-bool TlsSession::is_established() const { return SSL_is_init_finished(session_.get()) == 1; }
-bool TlsSession::is_waiting_for_write() const { return SSL_want_write(session_.get()); }
-bool TlsSession::has_buffered_input() const { return SSL_has_pending(session_.get()) == 1; }
+bool TlsSession::is_established() const {
+  return records_ || SSL_is_init_finished(session_.get()) == 1;
+}
+
+bool TlsSession::is_waiting_for_write() const {
+  return !records_ && SSL_want_write(session_.get());
+}
+
+bool TlsSession::has_buffered_input() const {
+  return records_ ? records_->has_buffered_input() : SSL_has_pending(session_.get()) == 1;
+}
 
 TlsContext::TlsContext(bool is_mutual)
     : context_(SSL_CTX_new(TLS_method()), SSL_CTX_free), is_mutual_(is_mutual) {}
@@ -72,7 +143,7 @@ Result<TlsContext> TlsContext::create(const TlsFiles& files, bool is_mutual) {
                       SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET | SSL_OP_IGNORE_UNEXPECTED_EOF);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_num_tickets(context, 0);
-  SSL_CTX_set_read_ahead(context, 1);
+  SSL_CTX_set_keylog_callback(context, TlsSession::record_secret);
   if (is_mutual) {
     SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   }

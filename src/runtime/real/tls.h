@@ -21,10 +21,15 @@ struct TlsFiles {
   std::string authority_file;
 };
 
+class TlsRecords;
+
 // TLS on one non-blocking socket. One thread at a time may use it.
 class TlsSession {
  public:
   explicit TlsSession(ssl_st* session);
+  TlsSession(TlsSession&&) noexcept;
+  TlsSession& operator=(TlsSession&&) noexcept;
+  ~TlsSession();
 
   // Continues the handshake until it is established or would block.
   Status advance_handshake();
@@ -33,15 +38,26 @@ class TlsSession {
   Result<std::size_t> write_some(std::string_view bytes);
 
   bool is_established() const;
-  // Whether the last call that would block waits for the socket to become writable.
+  // Whether the handshake waits for the socket to become writable.
   bool is_waiting_for_write() const;
   // Whether input has been read from the socket but not yet returned.
   bool has_buffered_input() const;
 
  private:
+  friend class TlsContext;
+  struct TrafficSecrets;
+
+  // OpenSSL's key log callback, which is its only interface to the secrets.
+  static void record_secret(const ssl_st* session, const char* line);
+  // Replaces session_ with records_ if the connection has TLS 1.3.
+  void finish_handshake();
   Result<std::size_t> convert_result(int result, std::size_t byte_count) const;
 
+  // Exactly one of these two is set.
+  std::unique_ptr<TlsRecords> records_;
   std::unique_ptr<ssl_st, void (*)(ssl_st*)> session_;
+  // Null after the handshake.
+  std::unique_ptr<TrafficSecrets> secrets_;
 };
 
 class TlsContext {
