@@ -157,3 +157,8 @@ from 159-407 ms to 143-264 ms, and the goodput stayed at 92% to 104%. This was m
 
 The member used to refuse whatever exceeded its current share. Routers lag by a reply, and the share was rounded up, so it refused several percent at a higher cost than a router's.
 It now refuses only for a router that admits 1.5 times its share. The loop was then never idle, which exposed [a bug in the scheduler](bugs/demoted_requests_starve_bulk_work.md).
+
+## A saturated router with short timeouts
+
+With a quota of 0.2 on the busy host, a router kept 78% to 82% of its capacity with a timeout of 10 s, and 58% to 71% with 250 ms. The rest goes into reconnections of the clients that were set aside.
+Refusing them instead would leave 50% at a load of 150%. Accepting every 32nd turn instead of every 8th gave 69% and 63%, and keeping the slow pace for 300 ms gave 64% and 67%. Both are within the noise, and were dropped.

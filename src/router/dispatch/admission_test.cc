@@ -150,6 +150,19 @@ TEST_F(RouterAdmissionTest, WriteWithoutAShardKeyIsShedByTheLeastShare) {
   EXPECT_EQ(written_count_, counts[success_code]);
 }
 
+TEST_F(RouterAdmissionTest, BatchBecomesBulkWorkAtItsSecondShard) {
+  overload_shard(second_shard_read);
+  int bulk_count = 0;
+  cluster_.write_documents = [&](const messages::WriteRequest& request) {
+    bulk_count += get_work_class(cluster_.runtime) == WorkClass::bulk ? 1 : 0;
+    return testing::ScriptedCluster::make_write_reply(request);
+  };
+  const char* command =
+      "{'insert': 'parcels', 'documents': [{'_id': 1}, {'_id': 200}], '$db': 'test'}";
+  EXPECT_EQ(run_commands(command, 100)[success_code], 100);
+  EXPECT_GT(bulk_count, 40);
+}
+
 TEST_F(RouterAdmissionTest, RefusalsLeaveTheRouterTimeForOtherClients) {
   cluster_.router_runtime.get_host().cpu_costs.per_resumption = 20us;
   start_closed_loops(1000);

@@ -36,6 +36,11 @@ bool is_subject_to_admission(const Context& context) {
          context.command->name == "aggregate";
 }
 
+// Returns true for a random command beyond `admitted_percent`.
+bool draw_excess(Runtime& runtime, std::uint8_t admitted_percent) {
+  return runtime.generate_random_below(rpc::all_percent) >= admitted_percent;
+}
+
 // Fails if the command's $$NOW differs from the agreed time.
 Status check_pinned_time(const Context& context) {
   Runtime& runtime = context.services.runtime;
@@ -249,8 +254,15 @@ Dispatcher::CallPlan Dispatcher::plan_read_call(ShardId shard, const ReadSetting
 rpc::Admission Dispatcher::admit_call(const ShardState& state, RequestKind kind) {
   if (!is_subject_to_admission(context_)) return {};
   CommandAdmission& admission = context_.admission;
-  if (admission.call_count++ > 0) return {admission.percent};
   Runtime& runtime = context_.services.runtime;
+  if (admission.call_count++ > 0) {
+    // Bulk work is not refused, so it can still yield to a later shard's overload.
+    if (admission.is_bulk && state.client->get_admitted_percent(kind) < admission.percent) {
+      admission.percent = state.client->get_admitted_percent(kind);
+      if (draw_excess(runtime, admission.percent)) set_work_class(runtime, WorkClass::bulk);
+    }
+    return {admission.percent};
+  }
   // A request that has only exceeded its quantum may have been preempted.
   const TaskContext& task = runtime.get_scheduler().get_context();
   admission.is_bulk |=
@@ -261,7 +273,7 @@ rpc::Admission Dispatcher::admit_call(const ShardState& state, RequestKind kind)
                            context_.services.refusal_pacer.is_starved();
   if (should_wait) admission.percent = rpc::all_percent;
   if (admission.percent < rpc::all_percent) {
-    const bool is_excess = runtime.generate_random_below(rpc::all_percent) >= admission.percent;
+    const bool is_excess = draw_excess(runtime, admission.percent);
     admission.is_shed = is_excess && !admission.is_bulk;
     if (admission.is_bulk && is_excess) set_work_class(runtime, WorkClass::bulk);
     if (!admission.is_bulk && task.is_request)
