@@ -87,19 +87,26 @@ Duration Applier::measure_backlog_age() const {
   return context_.runtime.get_monotonic_time() - backlog_time_;
 }
 
+// Returns the first element whose index is at least `index`.
+std::deque<Applier::IndexWaiters>::iterator Applier::find_waiters(LogIndex index) {
+  if (waiters_.empty() || waiters_.back().index < index) return waiters_.end();
+  return std::ranges::lower_bound(waiters_, index, {}, &IndexWaiters::index);
+}
+
 WaitAwaiter Applier::wait_for_index(LogIndex index, MonotonicTime deadline) {
-  return waiters_by_index_.try_emplace(waiters_by_index_.end(), index, context_.runtime)
-      ->second.wait(deadline);
+  auto waiters = find_waiters(index);
+  if (waiters == waiters_.end() || waiters->index != index) {
+    waiters = waiters_.insert(waiters, {index, Condition(context_.runtime)});
+  }
+  return waiters->applied.wait(deadline);
 }
 
 Task<Status> Applier::wait_until_applied(LogIndex index, MonotonicTime deadline) {
   while (context_.applied_position.index < index) {
     const bool is_notified = co_await wait_for_index(index, deadline);
     if (!is_notified) {
-      const auto waiters = waiters_by_index_.find(index);
-      if (waiters != waiters_by_index_.end() && !waiters->second.has_waiters()) {
-        waiters_by_index_.erase(waiters);
-      }
+      const auto waiters = find_waiters(index);
+      if (waiters != waiters_.end() && !waiters->applied.has_waiters()) waiters_.erase(waiters);
       co_return make_error(ErrorCode::timeout, "{} has applied index {}, not yet {}", context_.name,
                            context_.applied_position.index, index);
     }
@@ -108,8 +115,8 @@ Task<Status> Applier::wait_until_applied(LogIndex index, MonotonicTime deadline)
 }
 
 void Applier::wake_waiters() {
-  for (auto& [index, waiters] : waiters_by_index_) waiters.notify_all();
-  waiters_by_index_.clear();
+  for (IndexWaiters& waiters : waiters_) waiters.applied.notify_all();
+  waiters_.clear();
 }
 
 Task<> Applier::run_loop() {
@@ -197,10 +204,8 @@ Status Applier::apply_membership(const Entry& entry) {
 void Applier::finish_slice() {
   const LogIndex applied_index = context_.applied_position.index;
   logs_.get_active_log()->set_applied_index(applied_index);
-  auto waiters = waiters_by_index_.begin();
-  while (waiters != waiters_by_index_.end() && waiters->first <= applied_index) {
-    waiters->second.notify_all();
-    waiters = waiters_by_index_.erase(waiters);
+  for (; !waiters_.empty() && waiters_.front().index <= applied_index; waiters_.pop_front()) {
+    waiters_.front().applied.notify_all();
   }
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <map>
+#include <deque>
 #include <optional>
 
 #include "replication/control/consensus.h"
@@ -48,6 +48,12 @@ class Applier {
   SnapshotHolder& get_snapshot_holder() { return snapshot_holder_; }
 
  private:
+  struct IndexWaiters {
+    LogIndex index;
+    Condition applied;
+  };
+
+  std::deque<IndexWaiters>::iterator find_waiters(LogIndex index);
   LogIndex get_commit_index() const { return consensus_.get_core().get_commit_index(); }
   Task<> run_loop();
   Task<> halt_on_failure(const Error& error);
@@ -66,7 +72,8 @@ class Applier {
   MonotonicTime backlog_time_;
   std::optional<Error> failure_;
   SnapshotHolder snapshot_holder_;
-  std::map<LogIndex, Condition> waiters_by_index_;
+  // Ordered by index. Each write adds one at the end, and applies remove them from the front.
+  std::deque<IndexWaiters> waiters_;
 
   Mutex mutex_;
   TaskGroup tasks_;

@@ -144,22 +144,22 @@ Task<Status> Leadership::wait_for_capacity(MonotonicTime deadline) {
   co_return Status();
 }
 
-Task<Status> Leadership::wait_for_commit(LogIndex index, MonotonicTime deadline) {
-  bool is_notified = true;
-  while (is_active_ && is_notified && context_.applied_position.index < index) {
-    is_notified = co_await applier_.wait_for_index(index, deadline);
-  }
+PrimaryWait Leadership::wait_for_commit(LogIndex index, MonotonicTime deadline) {
+  return {shared_from_this(), PrimaryWait::Event::commit, index, deadline};
+}
+
+Status Leadership::check_commit(LogIndex index) const {
   // After the role has ended, another term's entry may have been applied at that index.
   if (context_.applied_position.index >= index &&
       (is_active_ || logs_.get_active_log()->get_term_index().contains({index, term_}))) {
-    co_return Status();
+    return {};
   }
   Error error =
       is_active_ ? make_error(ErrorCode::timeout, "{} did not commit index {} before the deadline",
                               context_.name, index)
                  : make_inactive_error();
   error.outcome_unknown = true;
-  co_return error;
+  return error;
 }
 
 Task<Status> Leadership::wait_for_membership(MonotonicTime deadline) {
@@ -171,17 +171,16 @@ Task<Status> Leadership::wait_for_membership(MonotonicTime deadline) {
   co_return Status();
 }
 
-Task<Status> Leadership::confirm_leadership(MonotonicTime deadline, bool is_urgent) {
+PrimaryWait Leadership::confirm_leadership(MonotonicTime deadline, bool is_urgent) {
   record_request();
   const std::uint64_t round = confirmer_.request_round(is_urgent);
-  while (is_active_ && !confirmer_.is_confirmed(round)) {
-    if (!co_await confirmer_.wait_for_round(round, deadline)) {
-      co_return make_error(ErrorCode::timeout, "no quorum confirmed {} as primary in time",
-                           context_.name);
-    }
-  }
-  if (!is_active_) co_return make_inactive_error();
-  co_return Status();
+  return {shared_from_this(), PrimaryWait::Event::confirmation, round, deadline};
+}
+
+Status Leadership::check_round(std::uint64_t round) const {
+  if (!is_active_) return make_inactive_error();
+  if (confirmer_.is_confirmed(round)) return {};
+  return make_error(ErrorCode::timeout, "no quorum confirmed {} as primary in time", context_.name);
 }
 
 Task<Result<LogIndex>> Leadership::commit_through_time(HybridTime time, MonotonicTime deadline) {

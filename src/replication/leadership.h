@@ -7,6 +7,7 @@
 #include "replication/applier.h"
 #include "replication/control/read_confirmer.h"
 #include "replication/control/time_reservation.h"
+#include "replication/primary_wait.h"
 #include "replication/shipping/entry_sender.h"
 #include "replication/shipping/maintenance_pacer.h"
 #include "replication/shipping/space_admission.h"
@@ -15,7 +16,7 @@ namespace waybill::replication {
 
 // A primary's work in one term: appends entries, ships them, and lets callers wait for commits and
 // confirmations. Callers that suspend in a method hold a shared pointer to it.
-class Leadership {
+class Leadership : public std::enable_shared_from_this<Leadership> {
  public:
   // Requires the primary role.
   Leadership(MemberContext& context, Consensus& consensus, LogSet& logs, Applier& applier);
@@ -58,11 +59,11 @@ class Leadership {
   bool has_capacity() const;
   Task<Status> wait_for_capacity(MonotonicTime deadline);
   // Fails with not_primary or timeout, both with outcome_unknown.
-  Task<Status> wait_for_commit(LogIndex index, MonotonicTime deadline);
+  PrimaryWait wait_for_commit(LogIndex index, MonotonicTime deadline);
   // Waits until the last membership entry is applied. Fails like wait_for_commit.
   Task<Status> wait_for_membership(MonotonicTime deadline);
   // Succeeds once a quorum has acknowledged this term after the call began.
-  Task<Status> confirm_leadership(MonotonicTime deadline, bool is_urgent = false);
+  PrimaryWait confirm_leadership(MonotonicTime deadline, bool is_urgent = false);
   // Returns the applied index, once it is known to be current and no later entry can precede the
   // hybrid time `time`. The applied time reaches `time`, unless no quorum has disk space for that.
   Task<Result<LogIndex>> commit_through_time(HybridTime time, MonotonicTime deadline);
@@ -72,6 +73,23 @@ class Leadership {
   Task<Status> reserve_time(HybridTime time, MonotonicTime deadline);
 
  private:
+  friend class PrimaryWait;
+
+  bool is_pending(PrimaryWait::Event event, std::uint64_t number) const {
+    return is_active_ &&
+           (event == PrimaryWait::Event::commit ? context_.applied_position.index < number
+                                                : !confirmer_.is_confirmed(number));
+  }
+  // Requires is_pending. Resumes when that is false, or at `deadline`.
+  WaitAwaiter wait_for_event(PrimaryWait::Event event, std::uint64_t number,
+                             MonotonicTime deadline) {
+    return event == PrimaryWait::Event::commit ? applier_.wait_for_index(number, deadline)
+                                               : confirmer_.wait_for_round(number, deadline);
+  }
+  // The outcome of such a wait.
+  Status check_commit(LogIndex index) const;
+  Status check_round(std::uint64_t round) const;
+
   const Error* find_space_error() const;
   Status check_disk_space() const;
   void handle_release();

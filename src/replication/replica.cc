@@ -13,10 +13,14 @@ Error make_not_primary_error(LocalMember& member) {
   return member.get_consensus().make_refusal(ErrorCode::not_primary, "is not the primary");
 }
 
-// Returns the role of `term`, which may have ended.
+// Returns the role of `term`, which may have ended. Valid until the next suspension.
+Leadership* find_leadership(LocalMember& member, Term term) {
+  Leadership* leadership = member.get_leadership().get();
+  return leadership != nullptr && leadership->get_term() == term ? leadership : nullptr;
+}
+
 Result<std::shared_ptr<Leadership>> find_role(LocalMember& member, Term term) {
-  const std::shared_ptr<Leadership>& leadership = member.get_leadership();
-  if (leadership && leadership->get_term() == term) return leadership;
+  if (find_leadership(member, term) != nullptr) return member.get_leadership();
   return make_not_primary_error(member);
 }
 
@@ -68,11 +72,13 @@ Result<LogPosition> Replica::append_entry(std::string payload, Urgency urgency) 
                                                  urgency == Urgency::immediate);
 }
 
-Task<Status> Replica::wait_for_commit(LogPosition position, MonotonicTime deadline) {
-  Result<std::shared_ptr<Leadership>> leadership = find_role(*member_, position.term);
-  if (leadership.ok()) co_return co_await (*leadership)->wait_for_commit(position.index, deadline);
-  leadership.error().outcome_unknown = true;
-  co_return std::move(leadership).error();
+PrimaryWait Replica::wait_for_commit(LogPosition position, MonotonicTime deadline) {
+  if (Leadership* leadership = find_leadership(*member_, position.term)) {
+    return leadership->wait_for_commit(position.index, deadline);
+  }
+  Error error = make_not_primary_error(*member_);
+  error.outcome_unknown = true;
+  return Status(std::move(error));
 }
 
 Task<Status> Replica::wait_for_barrier(Term term, MonotonicTime deadline) {
@@ -109,9 +115,10 @@ void Replica::record_maintenance_bytes(std::uint64_t byte_count) {
   member_->get_leadership()->get_maintenance_pacer().record_bytes(byte_count);
 }
 
-Task<Status> Replica::confirm_primary(Term term, MonotonicTime deadline, Urgency urgency) {
-  CO_ASSIGN_OR_RETURN(const auto leadership, find_role(*member_, term));
-  co_return co_await leadership->confirm_leadership(deadline, urgency == Urgency::immediate);
+PrimaryWait Replica::confirm_primary(Term term, MonotonicTime deadline, Urgency urgency) {
+  Leadership* leadership = find_leadership(*member_, term);
+  if (leadership == nullptr) return Status(make_not_primary_error(*member_));
+  return leadership->confirm_leadership(deadline, urgency == Urgency::immediate);
 }
 
 Status Replica::check_follower_read(Duration max_lag) {
@@ -125,12 +132,12 @@ Status Replica::check_follower_read(Duration max_lag) {
       fmt::format("may be more than {} ms behind the primary", to_milliseconds(bound)));
 }
 
-Task<Status> Replica::prepare_follower_read(HybridTime after_time, MonotonicTime deadline,
+Step<Status> Replica::prepare_follower_read(HybridTime after_time, MonotonicTime deadline,
                                             Duration max_lag, WallTime caller_time) {
   const MemberContext& context = member_->get_context();
   const Options& options = context.options;
   const Duration bound = choose_lag_bound(options, max_lag);
-  CO_RETURN_IF_ERROR(check_follower(*member_));
+  RETURN_IF_ERROR(check_follower(*member_));
   LagTracker& lag_tracker = member_->get_lag_tracker();
   const std::optional<Duration> lag = lag_tracker.measure_lag();
   const bool is_behind_gossip =
@@ -138,13 +145,19 @@ Task<Status> Replica::prepare_follower_read(HybridTime after_time, MonotonicTime
       (lag && *lag <= bound && lag_tracker.measure_wall_lag(caller_time) > bound);
   // The slack keeps the bound from passing between this check and the one after the read.
   if (lag && *lag <= bound / 2 && !is_behind_gossip && get_applied_time() >= after_time) {
-    co_return Status();
+    return Status();
   }
   const bool is_within_bound = lag && *lag <= bound && !is_behind_gossip;
   const Duration timeout = is_within_bound && get_applied_time() < after_time
                                ? std::max(bound, options.election_timeout)
                                : options.election_timeout;
   deadline = std::min(deadline, context.runtime.get_deadline_after(timeout));
+  return catch_up_for_read(after_time, deadline, max_lag, is_behind_gossip);
+}
+
+Task<Status> Replica::catch_up_for_read(HybridTime after_time, MonotonicTime deadline,
+                                        Duration max_lag, bool is_behind_gossip) {
+  const MemberContext& context = member_->get_context();
   const Status caught_up = co_await member_->catch_up(after_time, deadline);
   if (is_behind_gossip && !caught_up.ok()) WAYBILL_PROBE(context.runtime, "gossip_revealed_lag");
   if (get_applied_time() < after_time || (is_behind_gossip && !caught_up.ok())) co_return caught_up;

@@ -9,6 +9,7 @@
 #include "replication/administration.pb.h"
 #include "replication/commit_evidence.pb.h"
 #include "replication/options.h"
+#include "replication/primary_wait.h"
 #include "replication/state_machine.h"
 #include "rpc/server.h"
 
@@ -66,7 +67,7 @@ class Replica {
   Result<LogPosition> append_entry(std::string payload, Urgency urgency = Urgency::batched);
   // Suspends until the entry, which this member appended, is committed and applied here. Fails
   // with not_primary or timeout, both with outcome_unknown.
-  Task<Status> wait_for_commit(LogPosition position, MonotonicTime deadline);
+  PrimaryWait wait_for_commit(LogPosition position, MonotonicTime deadline);
   // For an answer that observed uncommitted writes in `term` but appends nothing: suspends until
   // all entries so far are applied, then confirms leadership.
   Task<Status> wait_for_barrier(Term term, MonotonicTime deadline);
@@ -86,8 +87,8 @@ class Replica {
 
   // Succeeds once it is known that, at the time of the call, no later term had a primary.
   // Concurrent callers share one quorum exchange. Relies on no clock.
-  Task<Status> confirm_primary(Term term, MonotonicTime deadline,
-                               Urgency urgency = Urgency::batched);
+  PrimaryWait confirm_primary(Term term, MonotonicTime deadline,
+                              Urgency urgency = Urgency::batched);
 
   // Succeeds if this member is a follower that may serve reads: not recovering, not rebuilding and
   // within max_follower_lag. A primary refuses with follower_lagging.
@@ -96,7 +97,7 @@ class Replica {
   // Suspends until check_follower_read succeeds and get_applied_time() >= `after_time`, asking the
   // primary to advance an idle log. Refuses early if the primary does not answer. The lag
   // must also be within its bound at `caller_time`, in case this host's clocks had stopped.
-  Task<Status> prepare_follower_read(HybridTime after_time, MonotonicTime deadline,
+  Step<Status> prepare_follower_read(HybridTime after_time, MonotonicTime deadline,
                                      Duration max_lag = {}, WallTime caller_time = {});
   // False while the member starts, recovers or rebuilds; its applied state must not be served then.
   bool is_serving() const;
@@ -154,6 +155,10 @@ class Replica {
   WaitAwaiter wait_for_replica_set(MonotonicTime deadline);
 
  private:
+  // The slow path of prepare_follower_read.
+  Task<Status> catch_up_for_read(HybridTime after_time, MonotonicTime deadline, Duration max_lag,
+                                 bool is_behind_gossip);
+
   std::unique_ptr<LocalMember> member_;
 };
 

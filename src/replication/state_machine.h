@@ -4,7 +4,7 @@
 
 #include "base/result.h"
 #include "replication/entry.h"
-#include "runtime/task.h"
+#include "runtime/step.h"
 
 namespace waybill::replication {
 
@@ -25,7 +25,7 @@ class StateMachine {
   // Applies one committed command, in log order, once per load_state. Must be deterministic. It
   // may suspend to read from the Store, but from its first change until it returns it must not
   // suspend. It passes to_applied_position(entry.position) to Store::apply, or changes nothing.
-  virtual Task<Status> apply_entry(const Entry& entry) = 0;
+  virtual Step<Status> apply_entry(const Entry& entry) = 0;
 
   // Makes in `replay` the changes that apply_entry made in the Store, for the repair of a member
   // that has halted at damage. A state machine that never reads the Store in apply_entry never

@@ -109,15 +109,49 @@ TEST_F(RpcTest, MergesSharedFieldsIntoTheReply) {
   }
 }
 
+using EchoCall = TypedCall<ErrorBody, ErrorBody>;
+
+CallTask copy_request(EchoCall& call) {
+  call.get_reply().message.MergeFrom(call.get_request());
+  co_return Status();
+}
+
+TEST_F(RpcTest, ReusesACallOnlyIfItIsSmallAndNoJobSharesItsRequest) {
+  constexpr Method<ErrorBody, ErrorBody> reused_method{2};
+  // Whether the reply had the memory of an earlier one.
+  std::vector<bool> reuses;
+  std::shared_ptr<const ErrorBody> shared_request;
+  server.register_call_handler(reused_method, [&](EchoCall& call) {
+    reuses.push_back(call.get_reply().message.mutable_message()->capacity() >= 100);
+    if (call.get_request().outcome_unknown()) shared_request = call.share_request();
+    return copy_request(call);
+  });
+  const auto call = [&](std::size_t byte_count, bool is_shared = false) {
+    ErrorBody request;
+    request.set_message(std::string(byte_count, 'x'));
+    request.set_outcome_unknown(is_shared);
+    const ErrorBody reply =
+        *runtime.run_task(client.call(reused_method, peer, request, no_deadline));
+    EXPECT_EQ(reply.SerializeAsString(), request.SerializeAsString());
+  };
+  call(100);
+  call(0);
+  call(100, /*is_shared=*/true);
+  call(100'000);
+  call(100);
+  EXPECT_THAT(reuses, testing::ElementsAre(false, true, true, false, false));
+  EXPECT_EQ(shared_request->message().size(), 100);
+}
+
 TEST_F(RpcTest, PreviewsABatchBeforeItsFirstRequestStarts) {
   constexpr Method<ErrorBody, ErrorBody> previewed_method{2};
   int preview_count = 0;
   std::vector<int> preview_counts_at_start;
-  server.register_handler(
+  server.register_call_handler(
       previewed_method,
-      [&](ErrorBody&& request) {
+      [&](EchoCall& call) {
         preview_counts_at_start.push_back(preview_count);
-        return echo(request);
+        return copy_request(call);
       },
       [&](const ErrorBody& /*request*/) { ++preview_count; });
   const ErrorBody request;

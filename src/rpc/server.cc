@@ -2,48 +2,74 @@
 
 #include <algorithm>
 
-#include "rpc/request_task.h"
 #include "rpc/server_connection.h"
 #include "runtime/executor.h"
 
 namespace waybill::rpc {
 namespace {
 
-// About the size of a queued request's coroutine frames.
+// About the size of a Call, with its messages and its coroutine frame.
 constexpr std::size_t request_overhead_bytes = kibibyte;
+// A call keeps the memory of its messages for the next one unless either had more than this.
+constexpr std::size_t max_reused_message_bytes = 8 * kibibyte;
+// The data of more previewed requests would not stay in the CPU's cache.
+constexpr std::size_t max_batched_count = 32;
+
+Status parse_request(std::string_view body, google::protobuf::MessageLite& message) {
+  if (parse_body(body, message)) return {};
+  return make_error(ErrorCode::protocol_error, "malformed {}", message.GetTypeName());
+}
+
+CallTask parse_large_request(Call& call, Runtime& runtime, AssembledFrame assembled) {
+  auto parse = [message = call.request_message, owned = std::move(assembled)]() mutable {
+    const AssembledFrame freed_on_return = std::move(owned);
+    return parse_request(freed_on_return.frame.body, *message);
+  };
+  co_return co_await run_in_background(runtime, ThreadPool::compute, std::move(parse));
+}
+
+// Starts the handler, in the running task, if `status` is that of a successful parse_large_request.
+bool continue_after_parsing(Call& call, const Status& status) {
+  if (!std::exchange(call.is_parsing, false) || !status.ok()) return false;
+  call.pool->get_handler().create_coroutine(call);
+  call.coroutine.resume();
+  return true;
+}
 
 }  // namespace
 
-// Owns its requests, and cancels them when it is destroyed.
-class Server::RequestList : public IntrusiveList<RequestTask> {
+// Owns its calls, and cancels them when it is destroyed.
+class Server::CallList : public IntrusiveList<Call> {
  public:
-  RequestList() = default;
-  RequestList(const RequestList&) = delete;
-  RequestList& operator=(const RequestList&) = delete;
-  ~RequestList() { cancel_all(); }
+  CallList() = default;
+  CallList(const CallList&) = delete;
+  CallList& operator=(const CallList&) = delete;
+  ~CallList() { cancel_all(); }
 
   void cancel_all() {
-    while (!empty()) back().get_handle().destroy();
+    while (!empty()) CallPool::release_call(back());
   }
-  RequestTask* find_request(std::uint64_t call_id) {
-    const auto found = std::ranges::find(*this, call_id, &RequestTask::call_id);
+  Call* find_call(std::uint64_t call_id) {
+    const auto found = std::ranges::find(*this, call_id, &Call::call_id);
     return found == end() ? nullptr : &*found;
   }
   // A queue is ordered by call_id. Callers give up on their oldest calls, which are near its front.
-  void insert_queued_request(RequestTask& request) {
+  void insert_queued_call(Call& call) {
     auto position = end();
-    while (position != begin() && std::prev(position)->call_id > request.call_id) --position;
-    insert(position, request);
+    while (position != begin() && std::prev(position)->call_id > call.call_id) --position;
+    insert(position, call);
   }
-  RequestTask* find_queued_request(std::uint64_t call_id) {
+  Call* find_queued_call(std::uint64_t call_id) {
     const auto found = std::ranges::find_if(
-        *this, [call_id](const RequestTask& request) { return request.call_id >= call_id; });
+        *this, [call_id](const Call& call) { return call.call_id >= call_id; });
     return found == end() || found->call_id != call_id ? nullptr : &*found;
   }
 };
 
 // Queues and runs the requests of one ServerConnection.
-class Server::Connection final : ServerConnection::Dispatcher {
+class Server::Connection final : ServerConnection::Dispatcher,
+                                 Call::Owner,
+                                 public ListHook<BatchTag> {
  public:
   Connection(Server& server, std::uint64_t id, std::unique_ptr<Stream> stream)
       : server_(server),
@@ -55,45 +81,67 @@ class Server::Connection final : ServerConnection::Dispatcher {
 
   ~Connection() {
     for (const WorkClass work_class : work_classes) {
-      server_.queued_counts_[work_class] -= queues_[work_class].requests.size();
+      server_.queued_counts_[work_class] -= queues_[work_class].calls.size();
     }
   }
 
   bool has_hello() const { return transport_.get_hello() != nullptr; }
   MonotonicTime get_admission_time() const { return admission_time_; }
 
-  void send_reply(Caller caller, const google::protobuf::MessageLite& reply,
-                  std::span<const SharedField> shared_fields) {
-    Status status = check_identity();
-    if (!status.ok()) return send_error(caller, status.error());
-    status = transport_.send_answer(FrameKind::reply, caller.call_id, caller.work_class, get_load(),
-                                    reply, shared_fields);
-    if (status.ok()) return;
-    status.error().outcome_unknown = true;
-    send_error(caller, status.error());
-  }
-
-  void send_error(Caller caller, const Error& error) {
-    transport_.send_error(caller.call_id, caller.work_class, get_load(), error);
+  // Sends the call's reply, or the error in `status`, and releases the call.
+  void answer_call(Call& call, Status status) {
+    if (status.ok()) status = send_reply(call);
+    if (!status.ok())
+      transport_.send_error(call.call_id, call.work_class, get_load(), status.error());
+    // The cached size is known only after the reply was sent.
+    call.is_reusable =
+        status.ok() && call.byte_count <= max_reused_message_bytes &&
+        std::cmp_less_equal(call.get_reply_message().GetCachedSize(), max_reused_message_bytes);
+    CallPool::release_call(call);
   }
 
   // Returns false if the request is not one of this connection.
   bool send_extension(std::uint32_t request_id, Duration timeout) {
-    const auto request =
-        std::ranges::find(cancellable_requests_, request_id,
-                          [](const RequestTask& each) { return each.context.request_id; });
-    if (request == cancellable_requests_.end()) return false;
-    return transport_.send_extension(request->call_id, timeout).ok();
+    const auto call = std::ranges::find(cancellable_calls_, request_id,
+                                        [](const Call& each) { return each.context.request_id; });
+    if (call == cancellable_calls_.end()) return false;
+    return transport_.send_extension(call->call_id, timeout).ok();
+  }
+
+  void start_queue(WorkClass work_class) {
+    Queue& queue = queues_[work_class];
+    while (!queue.has_task && !queue.calls.empty()) {
+      if (runtime_.get_scheduler().should_queue(work_class) ||
+          transport_.is_output_blocked(work_class)) {
+        queue.has_task = true;
+        queue_tasks_.spawn_inline(serve_queue(work_class), work_class);
+      } else {
+        start_first_call(queue);
+      }
+    }
   }
 
  private:
   // The requests of one class that have not started.
   struct Queue {
-    RequestList requests;
+    CallList calls;
     std::size_t byte_count = 0;
     // A task of queue_tasks_ starts them.
     bool has_task = false;
   };
+
+  Status send_reply(const Call& call) {
+    RETURN_IF_ERROR(check_identity());
+    Status status =
+        transport_.send_answer(FrameKind::reply, call.call_id, call.work_class, get_load(),
+                               call.get_reply_message(), call.get_reply_fields());
+    if (!status.ok()) status.error().outcome_unknown = true;
+    return status;
+  }
+
+  void finish_call(Call& call, Status status) override {
+    if (!continue_after_parsing(call, status)) answer_call(call, std::move(status));
+  }
 
   ServerLoad get_load() const {
     ServerLoad load{runtime_.get_pacer().is_busy()};
@@ -120,80 +168,64 @@ class Server::Connection final : ServerConnection::Dispatcher {
                       server_.identity_.set_name, set_id, hello.target_set_id);
   }
 
-  Result<const Registration*> find_registration(const FrameHeader& header) const {
-    const Identity& identity = server_.identity_;
-    const auto found = server_.registrations_.find(header.method_id);
-    if (found != server_.registrations_.end()) return &found->second;
+  Result<CallPool*> find_call_pool(std::uint16_t method_id) const {
+    const auto& pools = server_.call_pools_;
+    if (method_id < pools.size() && pools[method_id]) return pools[method_id].get();
     return make_error(ErrorCode::command_not_found, "{} does not serve method_id={}",
-                      identity.member_name, header.method_id);
-  }
-
-  static Result<MessagePointer> parse_request(const google::protobuf::MessageLite& prototype,
-                                              std::string_view body) {
-    MessagePointer message(prototype.New());
-    if (parse_body(body, *message)) return message;
-    return make_error(ErrorCode::protocol_error, "malformed {}", message->GetTypeName());
-  }
-
-  static Task<> serve_large_request(Server& server, const Registration& registration, Caller caller,
-                                    AssembledFrame assembled) {
-    Result<MessagePointer> message = co_await run_in_background(
-        server.runtime_, ThreadPool::compute,
-        [prototype = registration.request_prototype, owned = std::move(assembled)]() mutable {
-          const AssembledFrame freed_on_return = std::move(owned);
-          return parse_request(*prototype, freed_on_return.frame.body);
-        });
-    if (!message.ok()) co_return server.send_error(caller, message.error());
-    co_await registration.create_task(caller, *std::move(message), false);
+                      server_.identity_.member_name, method_id);
   }
 
   // `assembled` is null unless it holds `frame`.
   Status enqueue_request(const Frame& frame, AssembledFrame* assembled,
                          MonotonicTime arrival_time) {
     const FrameHeader& header = frame.header;
-    ASSIGN_OR_RETURN(const Registration* registration, find_registration(header));
+    ASSIGN_OR_RETURN(CallPool* const pool, find_call_pool(header.method_id));
     const bool is_large = assembled != nullptr && assembled->requires_background_parsing();
-    const WorkClass work_class = std::max(header.work_class, registration->method.work_class);
-    const Caller caller{id_, header.call_id,
-                        is_large ? std::max(work_class, WorkClass::bulk) : work_class};
-    Queue& queue = queues_[caller.work_class];
+    const WorkClass work_class = std::max({header.work_class, pool->get_method().work_class,
+                                           is_large ? WorkClass::bulk : WorkClass::control});
+    Queue& queue = queues_[work_class];
     if (queue.byte_count > max_body_bytes) {
       return make_error(ErrorCode::overloaded, "{} bytes of {} requests are queued on {}",
-                        queue.byte_count, get_class_name(caller.work_class),
+                        queue.byte_count, get_class_name(work_class),
                         server_.identity_.member_name);
     }
-    const Admission admission =
-        caller.work_class == WorkClass::point ? header.admission : Admission();
+    const Admission admission = work_class == WorkClass::point ? header.admission : Admission();
     const MonotonicTime now = runtime_.get_scheduler().get_recent_time();
     if (admission.percent > 0) admission_time_ = now;
     if (admission.percent > 0 && !server_.admission_.admit_request(admission, now)) {
       return server_.shed_request();
     }
-    std::optional<Task<>> task;
+    Call& call = pool->acquire_call();
+    call.connection_id = id_;
+    call.call_id = header.call_id;
+    call.work_class = work_class;
+    call.admission = admission;
+    call.arrival_time = arrival_time;
+    call.byte_count = frame.body.size() + request_overhead_bytes;
+    call.context = {work_class, true, ++server_.last_request_id_,
+                    header.timeout ? arrival_time + *header.timeout : no_deadline};
+    call.is_parsing = is_large;
+    call.is_reusable = false;
+    if (frame.body.size() > fragment_bytes && work_class != WorkClass::control &&
+        work_class != WorkClass::maintenance) {
+      call.large_request_charge.emplace(server_.connection_group_->large_request_bytes,
+                                        call.byte_count);
+    }
     if (is_large) {
-      task = serve_large_request(server_, *registration, caller, std::move(*assembled));
-    } else {
-      ASSIGN_OR_RETURN(MessagePointer message,
-                       parse_request(*registration->request_prototype, frame.body));
-      task = registration->create_task(caller, std::move(message),
-                                       assembled == nullptr && !queue.has_task);
+      parse_large_request(call, runtime_, std::move(*assembled));
+    } else if (Status parsed = parse_request(frame.body, *call.request_message); !parsed.ok()) {
+      CallPool::release_call(call);
+      return parsed;
     }
-    RequestTask& request = RequestTask::create(*std::move(task)).request;
-    request.call_id = header.call_id;
-    request.cancellation = registration->method.cancellation;
-    request.admission = admission;
-    request.arrival_time = arrival_time;
-    request.byte_count = frame.body.size() + request_overhead_bytes;
-    request.context = {caller.work_class, true, ++server_.last_request_id_,
-                       header.timeout ? request.arrival_time + *header.timeout : no_deadline};
-    if (frame.body.size() > fragment_bytes && caller.work_class != WorkClass::control &&
-        caller.work_class != WorkClass::maintenance) {
-      request.large_request_charge.emplace(server_.connection_group_->large_request_bytes,
-                                           request.byte_count);
+    queue.calls.insert_queued_call(call);
+    ++server_.queued_counts_[work_class];
+    queue.byte_count += call.byte_count;
+    const auto& preview_request = pool->get_handler().preview_request;
+    if (preview_request && assembled == nullptr && work_class == WorkClass::point &&
+        !queue.has_task) {
+      preview_request(call);
+      server_.add_to_batch(*this);
     }
-    queue.requests.insert_queued_request(request);
-    ++server_.queued_counts_[caller.work_class];
-    queue.byte_count += request.byte_count;
     return {};
   }
 
@@ -204,44 +236,48 @@ class Server::Connection final : ServerConnection::Dispatcher {
   }
 
   void refuse_request(std::uint64_t call_id, const Error& error) override {
-    send_error({id_, call_id, WorkClass::point}, error);
+    transport_.send_error(call_id, WorkClass::point, get_load(), error);
   }
 
-  void dequeue_request(Queue& queue, RequestTask& request) {
-    request.unlink();
-    queue.byte_count -= request.byte_count;
-    --server_.queued_counts_[request.context.work_class];
+  void dequeue_call(Queue& queue, Call& call) {
+    call.unlink();
+    queue.byte_count -= call.byte_count;
+    --server_.queued_counts_[call.work_class];
   }
 
-  void start_first_request(Queue& queue) {
-    RequestTask& request = queue.requests.front();
-    dequeue_request(queue, request);
+  void start_first_call(Queue& queue) {
+    Call& call = queue.calls.front();
+    dequeue_call(queue, call);
     Scheduler& scheduler = runtime_.get_scheduler();
     const MonotonicTime now = scheduler.get_recent_time();
-    scheduler.record_request_delay(request.context.work_class, now - request.arrival_time);
+    scheduler.record_request_delay(call.work_class, now - call.arrival_time);
     Status status = check_identity();
-    if (now > request.context.deadline) {
-      status =
-          make_error(ErrorCode::timeout, "the request expired after {} ms in the queue of {}",
-                     to_milliseconds(now - request.arrival_time), server_.identity_.member_name);
-    } else if (request.admission.is_refusable &&
-               server_.admission_.is_overdue(now - request.arrival_time)) {
+    if (now > call.context.deadline) {
+      status = make_error(ErrorCode::timeout, "the request expired after {} ms in the queue of {}",
+                          to_milliseconds(now - call.arrival_time), server_.identity_.member_name);
+    } else if (call.admission.is_refusable &&
+               server_.admission_.is_overdue(now - call.arrival_time)) {
       status = server_.shed_request();
     }
     if (!status.ok()) {
-      send_error({id_, request.call_id, WorkClass::point}, status.error());
-      return request.get_handle().destroy();
+      refuse_request(call.call_id, status.error());
+      return CallPool::release_call(call);
     }
-    if (request.context.work_class == WorkClass::point) {
+    if (call.work_class == WorkClass::point) {
       // If this request has not waited, others wait only for their own connection's output.
-      server_.admission_.record_start(request.admission,
+      server_.admission_.record_start(call.admission,
                                       queue.has_task ? server_.queued_counts_[WorkClass::point] : 0,
                                       scheduler.get_queue_delay(WorkClass::control), now);
     }
-    (request.cancellation == Cancellation::at_any_time ? cancellable_requests_
-                                                       : *server_.uncancellable_requests_)
-        .push_back(request);
-    scheduler.run_inline(request.get_handle(), request.context);
+    if (call.pool->get_method().cancellation == Cancellation::at_any_time) {
+      call.owner = this;
+      cancellable_calls_.push_back(call);
+    } else {
+      call.owner = &server_;
+      server_.uncancellable_calls_->push_back(call);
+    }
+    if (!call.is_parsing) call.pool->get_handler().create_coroutine(call);
+    scheduler.run_inline(call.coroutine, call.context);
   }
 
   // The scheduler serves these tasks of all connections in rotation, a quantum each. So every
@@ -250,43 +286,37 @@ class Server::Connection final : ServerConnection::Dispatcher {
   Task<> serve_queue(WorkClass work_class) {
     co_await TurnAwaiter<&Scheduler::wake_last>(runtime_.get_scheduler());
     Queue& queue = queues_[work_class];
-    while (!queue.requests.empty()) {
+    while (!queue.calls.empty()) {
       if (transport_.is_output_blocked(work_class)) {
         co_await drained_.wait();
         continue;
       }
-      start_first_request(queue);
-      if (!queue.requests.empty()) co_await yield_if_needed(runtime_);
+      start_first_call(queue);
+      if (!queue.calls.empty()) co_await yield_if_needed(runtime_);
     }
     queue.has_task = false;
   }
 
   void start_requests() override {
+    if (server_.batched_count_ >= max_batched_count) {
+      while (!server_.batched_connections_.empty()) server_.start_first_batched_connection();
+    }
     for (const WorkClass work_class : work_classes) {
-      Queue& queue = queues_[work_class];
-      while (!queue.has_task && !queue.requests.empty()) {
-        if (runtime_.get_scheduler().should_queue(work_class) ||
-            transport_.is_output_blocked(work_class)) {
-          queue.has_task = true;
-          queue_tasks_.spawn_inline(serve_queue(work_class), work_class);
-        } else {
-          start_first_request(queue);
-        }
-      }
+      if (work_class != WorkClass::point || !is_linked()) start_queue(work_class);
     }
   }
 
   bool cancel_request(std::uint64_t call_id) override {
-    RequestTask* request = nullptr;
+    Call* call = nullptr;
     for (Queue& queue : queues_) {
-      request = queue.requests.find_queued_request(call_id);
-      if (request == nullptr) continue;
-      dequeue_request(queue, *request);
+      call = queue.calls.find_queued_call(call_id);
+      if (call == nullptr) continue;
+      dequeue_call(queue, *call);
       break;
     }
-    if (request == nullptr) request = cancellable_requests_.find_request(call_id);
-    if (request == nullptr) return false;
-    request->get_handle().destroy();
+    if (call == nullptr) call = cancellable_calls_.find_call(call_id);
+    if (call == nullptr) return false;
+    CallPool::release_call(*call);
     transport_.drop_request();
     return true;
   }
@@ -304,7 +334,7 @@ class Server::Connection final : ServerConnection::Dispatcher {
   PerWorkClass<Queue> queues_;
   // When a request with Admission::percent last arrived.
   MonotonicTime admission_time_ = MonotonicTime::min();
-  RequestList cancellable_requests_;
+  CallList cancellable_calls_;
   Condition drained_;
   TaskGroup queue_tasks_;
 };
@@ -315,7 +345,9 @@ Server::Server(Runtime& runtime, Identity identity)
       connection_group_(std::make_unique<ConnectionGroup>(runtime, identity_)),
       shed_count_(runtime.get_metrics().get_counter(
           "waybill_shed_requests_total", "Routers' requests refused before they started")),
-      uncancellable_requests_(std::make_unique<RequestList>()) {}
+      uncancellable_calls_(std::make_unique<CallList>()),
+      batch_begun_(runtime),
+      tasks_(runtime, WorkClass::point) {}
 
 Server::~Server() { stop(); }
 
@@ -330,7 +362,7 @@ Status Server::listen(const std::string& address) {
 
 void Server::stop() {
   listener_.reset();
-  uncancellable_requests_->cancel_all();
+  uncancellable_calls_->cancel_all();
   connections_.clear();
   get_reverse_streams().clear();
 }
@@ -398,21 +430,47 @@ Error Server::shed_request() {
   return {ErrorCode::overloaded, "the request was shed", false, std::string(shed_detail)};
 }
 
-void Server::add_registration(Registration registration) {
-  const std::uint16_t method_id = registration.method.id;
-  const bool is_new = registrations_.emplace(method_id, std::move(registration)).second;
-  CHECK(is_new, "method_id={} is already registered", method_id);
+void Server::add_method(const MethodDescriptor& method, CallPool::Handler handler) {
+  if (method.id >= call_pools_.size()) call_pools_.resize(method.id + 1);
+  CHECK(!call_pools_[method.id], "method_id={} is already registered", method.id);
+  if (handler.preview_request && tasks_.get_task_count() == 0) tasks_.spawn(run_batches());
+  call_pools_[method.id] = std::make_unique<CallPool>(method, std::move(handler));
 }
 
-void Server::send_reply(Caller caller, const google::protobuf::MessageLite& reply,
-                        std::span<const SharedField> shared_fields) {
-  const auto found = connections_.find(caller.connection_id);
-  if (found != connections_.end()) found->second->send_reply(caller, reply, shared_fields);
+void Server::finish_call(Call& call, Status status) {
+  if (continue_after_parsing(call, status)) return;
+  const auto found = connections_.find(call.connection_id);
+  if (found != connections_.end()) return found->second->answer_call(call, std::move(status));
+  CallPool::release_call(call);
 }
 
-void Server::send_error(Caller caller, const Error& error) {
-  const auto found = connections_.find(caller.connection_id);
-  if (found != connections_.end()) found->second->send_error(caller, error);
+void Server::add_to_batch(Connection& connection) {
+  ++batched_count_;
+  if (!connection.is_linked()) batched_connections_.push_back(connection);
+  batch_begun_.notify_one();
+}
+
+void Server::start_first_batched_connection() {
+  batched_count_ = 0;
+  auto& connection = static_cast<Connection&>(batched_connections_.front());
+  connection.unlink();
+  connection.start_queue(WorkClass::point);
+}
+
+Task<> Server::run_batches() {
+  Scheduler& scheduler = runtime_.get_scheduler();
+  while (true) {
+    if (batched_connections_.empty()) {
+      co_await batch_begun_.wait();
+    } else {
+      co_await TurnAwaiter<&Scheduler::wake_last>(scheduler);
+    }
+    // Each request's step ends with a reading of the clock.
+    const MonotonicTime end_time = scheduler.get_recent_time() + Scheduler::get_quantum();
+    while (!batched_connections_.empty() && scheduler.get_recent_time() < end_time) {
+      start_first_batched_connection();
+    }
+  }
 }
 
 }  // namespace waybill::rpc

@@ -9,9 +9,11 @@
 #include <span>
 #include <string>
 #include <type_traits>
+#include <vector>
 
 #include "base/result.h"
 #include "rpc/admission_controller.h"
+#include "rpc/call_pool.h"
 #include "rpc/method.h"
 #include "rpc/reverse_streams.h"
 #include "rpc/shared_reply.h"
@@ -34,7 +36,7 @@ struct ConnectionGroup;
 // unparsed.
 //
 // Running handlers refer to their owners, so call stop() before destroying those.
-class Server {
+class Server final : Call::Owner {
  public:
   Server(Runtime& runtime, Identity identity);
   ~Server();
@@ -42,19 +44,34 @@ class Server {
   // `handler` is callable as Task<Result<Reply>>(Request&&), usually a plain lambda that returns a
   // member coroutine's task. The request outlives that task, which may take it by reference.
   // It may return a SharedReply<Reply> in place of the Reply.
-  //
-  // `preview` sees each of the small requests that arrived together before the first of them
-  // starts, so that it can prefetch their data. It must have no other effect: it may see a request
-  // that never starts.
   template <typename Request, typename Reply, typename Handler>
-  void register_handler(Method<Request, Reply> method, Handler handler,
-                        std::type_identity_t<std::function<void(const Request&)>> preview = {}) {
-    add_registration({method, &Request::default_instance(),
-                      [this, handler = std::move(handler), preview = std::move(preview)](
-                          Caller caller, MessagePointer message, bool should_preview) {
-                        if (preview && should_preview) preview(static_cast<Request&>(*message));
-                        return serve_request<Reply, Request>(handler, caller, std::move(message));
-                      }});
+  void register_handler(Method<Request, Reply> method, Handler handler) {
+    register_call_handler(method, [handler = std::move(handler)](TypedCall<Request, Reply>& call) {
+      return serve_call(call, handler);
+    });
+  }
+
+  // For a frequent method: `handler` is callable as CallTask(TypedCall<Request, Reply>&), and so
+  // needs no allocation for its messages or its frame.
+  //
+  // `preview` sees the small requests that arrive together, on any connection, before the first of
+  // them starts, so that it can prefetch their data. It must have no other effect: it may see a
+  // request that never starts.
+  template <typename Request, typename Reply, typename Handler>
+  void register_call_handler(
+      Method<Request, Reply> method, Handler handler,
+      std::type_identity_t<std::function<void(const Request&)>> preview = {}) {
+    using MethodCall = TypedCall<Request, Reply>;
+    CallPool::Handler erased{
+        .create_call = []() -> std::unique_ptr<Call> { return std::make_unique<MethodCall>(); },
+        .create_coroutine = [handler = std::move(handler)](
+                                Call& call) { return handler(static_cast<MethodCall&>(call)); }};
+    if (preview) {
+      erased.preview_request = [preview = std::move(preview)](const Call& call) {
+        preview(static_cast<const MethodCall&>(call).get_request());
+      };
+    }
+    add_method(method, std::move(erased));
   }
 
   Status listen(const std::string& address);
@@ -104,47 +121,36 @@ class Server {
 
  private:
   class Connection;
-  class RequestList;
-  using MessagePointer = std::unique_ptr<google::protobuf::MessageLite>;
+  class CallList;
+  struct BatchTag;
 
-  struct Caller {
-    std::uint64_t connection_id;
-    std::uint64_t call_id;
-    WorkClass work_class;
-  };
-  struct Registration {
-    MethodDescriptor method;
-    const google::protobuf::MessageLite* request_prototype;
-    // Returns the task that serves a parsed request.
-    std::function<Task<>(Caller, MessagePointer, bool should_preview)> create_task;
-  };
-
-  template <typename Reply, typename Request, typename Handler>
-  Task<> serve_request(const Handler& handler, Caller caller, MessagePointer request) {
-    const auto reply = co_await handler(static_cast<Request&&>(*request));
-    if (!reply.ok()) {
-      send_error(caller, reply.error());
-    } else if constexpr (std::is_same_v<decltype(reply), const Result<Reply>>) {
-      send_reply(caller, *reply, {});
+  template <typename Request, typename Reply, typename Handler>
+  static CallTask serve_call(TypedCall<Request, Reply>& call, const Handler& handler) {
+    CO_ASSIGN_OR_RETURN(auto reply, co_await handler(std::move(call.get_request())));
+    if constexpr (std::is_same_v<decltype(reply), Reply>) {
+      call.get_reply().message = std::move(reply);
     } else {
-      const SharedReply<Reply>& shared = *reply;
-      send_reply(caller, shared.message, shared.fields);
+      call.get_reply() = std::move(reply);
     }
+    co_return Status();
   }
 
   std::uint64_t add_connection(std::unique_ptr<Stream> stream);
   bool has_unused_offer(const Peer& caller) const;
-  void add_registration(Registration registration);
+  void add_method(const MethodDescriptor& method, CallPool::Handler handler);
   Error shed_request();
-  void send_reply(Caller caller, const google::protobuf::MessageLite& reply,
-                  std::span<const SharedField> shared_fields);
-  void send_error(Caller caller, const Error& error);
+  // For a call that may have outlived its connection.
+  void finish_call(Call& call, Status status) override;
+  void add_to_batch(Connection& connection);
+  void start_first_batched_connection();
+  Task<> run_batches();
 
   Runtime& runtime_;
   Identity identity_;
   std::unique_ptr<ConnectionGroup> connection_group_;
   SetIdSource get_set_id_ = [] { return 0; };
-  std::map<std::uint16_t, Registration> registrations_;
+  // By method identifier; null if that is not registered.
+  std::vector<std::unique_ptr<CallPool>> call_pools_;
   // Of all connections.
   PerWorkClass<std::size_t> queued_counts_{};
   AdmissionController admission_;
@@ -156,7 +162,13 @@ class Server {
   std::uint32_t last_request_id_ = 0;
   std::unique_ptr<Listener> listener_;
   // The running requests that outlive their connections.
-  std::unique_ptr<RequestList> uncancellable_requests_;
+  std::unique_ptr<CallList> uncancellable_calls_;
+  // The connections whose previewed requests start once all of the turn's input has been read, so
+  // that their cache misses overlap. And the number of those requests.
+  IntrusiveList<ListHook<BatchTag>, BatchTag> batched_connections_;
+  std::size_t batched_count_ = 0;
+  Condition batch_begun_;
+  TaskGroup tasks_;
 };
 
 }  // namespace waybill::rpc

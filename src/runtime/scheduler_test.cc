@@ -71,6 +71,11 @@ class SchedulerTest : public testing::Test {
     shared.spawn_inline(record_class(classes));
     co_await record_class(classes);
   }
+  Task<> record_timeout(Condition& condition, MonotonicTime deadline,
+                        std::vector<std::int64_t>& fired_ms) {
+    if (co_await condition.wait(deadline)) co_return;
+    fired_ms.push_back(to_milliseconds(runtime.get_monotonic_time().time_since_epoch()));
+  }
   void run_until_idle() {
     while (runtime.get_scheduler().get_next_deadline() != no_deadline) runtime.run_turn();
   }
@@ -78,6 +83,26 @@ class SchedulerTest : public testing::Test {
   CountingRuntime runtime;
   TaskGroup tasks{runtime};
 };
+
+TEST_F(SchedulerTest, FiresNearAndDistantTimersAtTheirDeadlines) {
+  std::vector<std::int64_t> fired_ms;
+  Condition condition(runtime);
+  const auto start_timer = [&](int deadline_ms) {
+    tasks.spawn_inline(record_timeout(condition, MonotonicTime(deadline_ms * 1ms), fired_ms));
+  };
+  for (const int deadline_ms : {100, 900, 5, 300, 700}) start_timer(deadline_ms);
+  // This cancels the earliest of the distant timers.
+  condition.notify_one();
+  Scheduler& scheduler = runtime.get_scheduler();
+  bool has_late_timer = false;
+  while (scheduler.get_next_deadline() != no_deadline) {
+    const MonotonicTime now = runtime.get_monotonic_time();
+    runtime.measure_work(0, (std::max(scheduler.get_next_deadline(), now) - now) / 1us);
+    runtime.run_turn();
+    if (fired_ms.size() == 2 && !std::exchange(has_late_timer, true)) start_timer(500);
+  }
+  EXPECT_THAT(fired_ms, testing::ElementsAre(5, 300, 500, 700, 900));
+}
 
 TEST_F(SchedulerTest, DividesTheLoopByClassAndNotByTaskCount) {
   PerWorkClass<double> unit_counts{};

@@ -40,4 +40,10 @@ class [[nodiscard]] Step {
   Task<T> task_{typename Task<T>::Handle()};
 };
 
+// For a caller that needs a Task and has a Step or a similar awaiter.
+template <typename Awaiter>
+auto make_task(Awaiter awaiter) -> Task<decltype(awaiter.await_resume())> {
+  co_return co_await awaiter;
+}
+
 }  // namespace waybill

@@ -61,14 +61,17 @@ inline KeyInterval get_hull(std::span<const KeyInterval> intervals) {
   return {intervals.front().min, intervals.back().max};
 }
 
-// Parses a stored value.
+// Parses a stored value into `message`, which keeps its memory.
+inline Status parse_record(std::string_view bytes, google::protobuf::MessageLite& message) {
+  if (message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return {};
+  return make_error(ErrorCode::corruption, "malformed {} of {} bytes", message.GetTypeName(),
+                    bytes.size());
+}
+
 template <typename Message>
 Result<Message> parse_record(std::string_view bytes) {
   Message message;
-  if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
-    return make_error(ErrorCode::corruption, "malformed {} of {} bytes", message.GetTypeName(),
-                      bytes.size());
-  }
+  RETURN_IF_ERROR(parse_record(bytes, message));
   return message;
 }
 

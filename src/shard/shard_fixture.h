@@ -16,32 +16,35 @@
 
 namespace waybill::shard {
 
-// A shard of one member in a simulated world.
+// A member of a shard in a simulated world. The only member of its set starts as the primary.
 class TestShard {
  public:
   TestShard(simulated_runtime::World& world, const std::string& name, Options options,
-            const storage::Options& store_options)
-      : runtime_(world, name),
-        server_(runtime_, {"cluster", name + "-0", name}),
+            const storage::Options& store_options, int member_index = 0, int member_count = 1)
+      : runtime_(world, get_host_name(name, member_index)),
+        server_(runtime_, {"cluster", fmt::format("{}-{}", name, member_index), name}),
         client_(runtime_, server_.get_identity()) {
     options.replication.initial_set.set_name(name);
-    replication::Member& member = *options.replication.initial_set.add_members();
-    member.set_name(name + "-0");
-    member.set_address(name + ":7000");
+    for (int index = 0; index < member_count; ++index) {
+      replication::Member& member = *options.replication.initial_set.add_members();
+      member.set_name(fmt::format("{}-{}", name, index));
+      member.set_address(get_host_name(name, index) + ":7000");
+    }
+    address_ = options.replication.initial_set.members(member_index).address();
     options.replication.directory = "/data/replication";
     options.replication.marker_path = "/dev/shm/marker";
     // No config service runs: the test delivers each decision.
     options.config_set.set_name("config");
     options.config_set.add_members()->set_address("config:7000");
 
-    CHECK(server_.listen(member.address()).ok());
+    CHECK(server_.listen(address_).ok());
     store_ = storage::Store::open(runtime_, "/data/store",
                                   storage::make_memory_engine_factory(runtime_.get_file_system()),
                                   store_options)
                  .value();
     shard_ = std::make_unique<ShardServer>(runtime_, std::move(options), server_, client_, *store_);
     CHECK(runtime_.run_task(shard_->start()).ok());
-    CHECK(world.run_until([this] { return shard_->get_replica().is_primary(); }));
+    CHECK(member_count > 1 || world.run_until([this] { return is_primary(); }));
   }
   ~TestShard() {
     runtime_.crash();
@@ -49,6 +52,8 @@ class TestShard {
   }
 
   simulated_runtime::SimulatedRuntime& get_runtime() { return runtime_; }
+  const std::string& get_address() const { return address_; }
+  bool is_primary() const { return shard_->get_replica().is_primary(); }
   storage::IoBudget& get_io_budget() { return store_->get_io_budget(); }
   std::uint64_t get_applied_index() const { return store_->get_applied_index(); }
   std::uint64_t get_counter(std::string_view name) {
@@ -66,6 +71,11 @@ class TestShard {
   }
 
  private:
+  static std::string get_host_name(const std::string& name, int member_index) {
+    return member_index == 0 ? name : fmt::format("{}-{}", name, member_index);
+  }
+
+  std::string address_;
   simulated_runtime::SimulatedRuntime runtime_;
   rpc::Server server_;
   rpc::Client client_;

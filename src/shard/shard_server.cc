@@ -1,6 +1,5 @@
 #include "shard/shard_server.h"
 
-#include "base/scoped_count.h"
 #include "messages/change_tail.h"
 #include "messages/shard_methods.h"
 #include "shard/administration/catalog_confirmation.h"
@@ -12,7 +11,7 @@
 #include "shard/administration/schema_changes.h"
 #include "shard/administration/shard_claim.h"
 #include "shard/administration/user_replication.h"
-#include "shard/execution/time_check.h"
+#include "shard/execution/request_gate.h"
 #include "shard/migration/donor.h"
 #include "shard/migration/recipient.h"
 #include "shard/ownership/ownership_check.h"
@@ -60,6 +59,7 @@ class ShardServer::Components final : StateMachine::Listener {
         statistics_(runtime, context_, ownership_check_),
         document_writer_(runtime, statistics_),
         conflict_queues_(runtime),
+        request_gate_(runtime, context_, confirmation_),
         state_machine_(runtime, context_, *this),
         replica_(runtime, make_replication_options(options_), server, store, state_machine_),
         context_{{runtime, options_, store, shard_key_cache_},
@@ -67,10 +67,10 @@ class ShardServer::Components final : StateMachine::Listener {
                  catalog_,
                  overlay_,
                  count_journal_},
-        read_context_{context_,    replica_, catalog_, ownership_check_,
-                      statistics_, server,   overlay_},
-        write_context_{context_,          ownership_check_, statistics_, document_writer_,
-                       mark_inheritance_, conflict_queues_, server},
+        read_context_{context_,         replica_,    catalog_, request_gate_,
+                      ownership_check_, statistics_, server,   overlay_},
+        write_context_{context_,         request_gate_,     ownership_check_, statistics_,
+                       document_writer_, mark_inheritance_, conflict_queues_, server},
         mark_inheritance_(context_, client),
         confirmation_(context_, client),
         change_tail_(runtime, replica_, server.get_identity().member_name, decode_changes),
@@ -82,9 +82,6 @@ class ShardServer::Components final : StateMachine::Listener {
         schema_changes_(context_, document_writer_),
         key_converter_(context_, document_writer_, server, client),
         lost_range_loader_(context_, document_writer_, statistics_, server),
-        overload_refusals_(
-            runtime.get_metrics().get_counter("waybill_shard_overload_refusals_total",
-                                              "Requests refused at max_concurrent_requests.")),
         primary_tasks_(runtime, WorkClass::maintenance),
         member_tasks_(runtime) {
     member_tasks_.spawn(run_claim_reports(context_, client));
@@ -101,53 +98,48 @@ class ShardServer::Components final : StateMachine::Listener {
   const Catalog& get_catalog() const { return catalog_; }
 
  private:
-  // `Request` is const unless the handler consumes it.
-  template <typename Context, typename Request, typename Reply>
-  using Handler = Task<Result<Reply>> (*)(Context&, Request&);
-
-  template <typename Context, typename Request, typename Reply>
-  Task<Result<Reply>> serve_router(Handler<Context, Request, Reply> handler, Context& context,
-                                   std::type_identity_t<Request>& request, Counter& request_total) {
-    request_total.increment();
-    CO_RETURN_IF_ERROR(check_not_retired(context_));
-    if (request_count_ >= options_.max_concurrent_requests) {
-      overload_refusals_.increment();
-      co_return make_error(ErrorCode::overloaded, "{} requests are in progress", request_count_);
-    }
-    const ScopedCount in_progress(request_count_);
-    if (awaits_confirmation(context_))
-      CO_RETURN_IF_ERROR(co_await confirmation_.wait_for_confirmation());
-    context_.store.run_prefetches();
-    if (!is_time_agreed(context_.runtime, request.header())) {
-      CO_RETURN_IF_ERROR(
-          co_await confirm_time(context_.runtime, request.header(), find_time_uses(request)));
-    }
-    co_return co_await handler(context, request);
+  Counter& get_request_counter(std::string_view kind) {
+    return context_.runtime.get_metrics().get_counter(
+        "waybill_shard_requests_total", "Requests from routers.", fmt::format("kind=\"{}\"", kind));
   }
 
-  template <typename Request, typename Reply, typename Context, typename HandlerRequest,
-            typename HandlerReply>
-  void register_router_method(rpc::Server& server, rpc::Method<Request, Reply> method,
-                              std::string_view kind,
-                              Handler<Context, HandlerRequest, HandlerReply> handler,
-                              Context& context) {
-    Counter& request_total = context_.runtime.get_metrics().get_counter(
-        "waybill_shard_requests_total", "Requests from routers.", fmt::format("kind=\"{}\"", kind));
-    const auto serve = [this, handler, &context, &request_total](Request&& request) {
-      return serve_router(handler, context, request, request_total);
-    };
-    server.register_handler(method, serve, [&](const Request& request) {
-      if constexpr (requires { queue_key_prefetches(context_, request); }) {
-        queue_key_prefetches(context_, request);
-      }
+  template <typename Request, typename Reply, typename Context>
+  void register_point_method(rpc::Server& server, rpc::Method<Request, Reply> method,
+                             std::string_view kind,
+                             rpc::CallTask (*handler)(rpc::TypedCall<Request, Reply>&, Context&),
+                             Context& context) {
+    server.register_call_handler(
+        method,
+        [handler, &context, &request_total = get_request_counter(kind)](auto& call) {
+          request_total.increment();
+          return handler(call, context);
+        },
+        [this](const Request& request) { queue_key_prefetches(context_, request); });
+  }
+
+  // `handler` does not start before the RequestGate has admitted `request`.
+  template <typename Request, typename Reply>
+  Task<Result<Reply>> serve_router(const Request& request, Task<Result<Reply>> handler) {
+    RequestGate::Permit permit;
+    CO_RETURN_IF_ERROR(co_await request_gate_.admit_request(request, permit));
+    co_return co_await handler;
+  }
+
+  template <typename Method, typename Handler, typename Context>
+  void register_router_method(rpc::Server& server, Method method, std::string_view kind,
+                              Handler handler, Context& context) {
+    server.register_handler(method, [this, handler, &context,
+                                     &request_total = get_request_counter(kind)](auto&& request) {
+      request_total.increment();
+      return this->serve_router(request, handler(context, request));
     });
   }
 
   void register_router_methods(rpc::Server& server) {
-    register_router_method(server, methods::get_documents, "get", get_documents, read_context_);
+    register_point_method(server, methods::get_documents, "get", get_documents, read_context_);
+    register_point_method(server, methods::write_documents, "write", write_documents,
+                          write_context_);
     register_router_method(server, methods::scan_documents, "scan", scan_documents, read_context_);
-    register_router_method(server, methods::write_documents, "write", write_documents,
-                           write_context_);
     register_router_method(server, methods::locate_document, "locate", locate_document,
                            write_context_);
     server.register_handler(messages::read_changes_method, [this](auto&& request) {
@@ -286,6 +278,7 @@ class ShardServer::Components final : StateMachine::Listener {
   Statistics statistics_;
   DocumentWriter document_writer_;
   ConflictQueues conflict_queues_;
+  RequestGate request_gate_;
   StateMachine state_machine_;
   replication::Replica replica_;
   LogContext context_;
@@ -301,8 +294,6 @@ class ShardServer::Components final : StateMachine::Listener {
   SchemaChanges schema_changes_;
   KeyConverter key_converter_;
   LostRangeLoader lost_range_loader_;
-  std::size_t request_count_ = 0;
-  Counter& overload_refusals_;
   TaskGroup primary_tasks_;
   TaskGroup member_tasks_;
 };

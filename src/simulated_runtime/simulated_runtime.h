@@ -5,6 +5,7 @@
 #include <string>
 #include <type_traits>
 
+#include "runtime/step.h"
 #include "runtime/task_group.h"
 #include "simulated_runtime/simulated_executor.h"
 #include "simulated_runtime/simulated_file_system.h"
@@ -31,6 +32,11 @@ class SimulatedRuntime final : public Runtime {
   // Runs the world until `task` completes in this process. Aborts after `timeout`.
   template <typename T>
   T run_task(Task<T> task, Duration timeout = 600s);
+  template <typename Awaiter>
+    requires requires(Awaiter awaiter) { awaiter.await_resume(); }
+  auto run_task(Awaiter step, Duration timeout = 600s) {
+    return run_task(make_task(std::move(step)), timeout);
+  }
 
   // Kills the process: connections close and no later call has an external effect. Unsynced
   // writes survive in the host's page cache.

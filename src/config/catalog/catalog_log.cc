@@ -45,13 +45,13 @@ Task<Status> CatalogLog::load_state() {
   co_return Status();
 }
 
-Task<Status> CatalogLog::apply_entry(const replication::Entry& entry) {
+Step<Status> CatalogLog::apply_entry(const replication::Entry& entry) {
   CatalogChange change;
   if (!change.ParseFromString(entry.payload)) {
-    co_return make_error(ErrorCode::corruption, "cannot parse config log entry {}",
-                         entry.position.index);
+    return make_error(ErrorCode::corruption, "cannot parse config log entry {}",
+                      entry.position.index);
   }
-  CO_RETURN_IF_ERROR(check_format_version(change.cluster()));
+  RETURN_IF_ERROR(check_format_version(change.cluster()));
   store_.apply(make_write_batch(catalog_, change),
                {entry.position.index, to_underlying(entry.position.term), entry.position.time});
   std::vector<Collection> removed = catalog_.apply_change(change);
@@ -59,7 +59,7 @@ Task<Status> CatalogLog::apply_entry(const replication::Entry& entry) {
   for (Listener& listener : listeners_) listener.observe_change(change);
   has_uncommitted_change_ = false;
   changed_.notify_all();
-  co_return Status();
+  return Status();
 }
 
 void CatalogLog::handle_step_up(Term /*term*/) {
@@ -105,7 +105,8 @@ Task<Status> CatalogLog::commit_change(const CatalogChange& change, MonotonicTim
 }
 
 Task<Status> CatalogLog::confirm_primary(Term term) {
-  return replica_.confirm_primary(term, runtime_.get_deadline_after(confirmation_timeout_));
+  co_return co_await replica_.confirm_primary(term,
+                                              runtime_.get_deadline_after(confirmation_timeout_));
 }
 
 }  // namespace waybill::config

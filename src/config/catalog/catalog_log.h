@@ -94,7 +94,7 @@ class CatalogLog final : private replication::StateMachine {
 
  private:
   Task<Status> load_state() override;
-  Task<Status> apply_entry(const replication::Entry& entry) override;
+  Step<Status> apply_entry(const replication::Entry& entry) override;
   void handle_step_up(replication::Term term) override;
   void handle_step_down() override;
 

@@ -19,7 +19,8 @@ class ReadConfirmer {
   // Returns the first round that starts after this call. An urgent one waits for no batch.
   std::uint64_t request_round(bool is_urgent);
   bool is_confirmed(std::uint64_t round) const { return confirmed_round_ >= round; }
-  // Suspends until `round` may be confirmed or stop() is called. Resumes with false at `deadline`.
+  // Suspends until `round`, which is in flight or the next, is confirmed, or until stop() is
+  // called. Resumes with false at `deadline`.
   WaitAwaiter wait_for_round(std::uint64_t round, MonotonicTime deadline) {
     return round_confirmed_[round % 2].wait(deadline);
   }

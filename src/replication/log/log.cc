@@ -11,6 +11,8 @@ namespace {
 // Bounds the time that the first entry of a batch waits for the others to be written.
 constexpr std::uint64_t max_batch_bytes = 2 * mebibyte;
 constexpr std::uint64_t segments_per_window = 8;
+// More than a usual batch has.
+constexpr std::uint64_t reserved_entry_count = 256;
 
 struct NewFile {
   SynchronousFile file;
@@ -128,6 +130,7 @@ Task<Result<std::vector<EntryPointer>>> Log::read_entries(LogIndex first_index, 
         get_last_index());
   if (first_index >= cache_.get_first_index()) {
     std::vector<EntryPointer> entries;
+    entries.reserve(std::min<std::uint64_t>(last_index - first_index + 1, reserved_entry_count));
     std::size_t total_bytes = 0;
     do {
       entries.push_back(cache_.get_entry(first_index + entries.size()));
@@ -337,6 +340,7 @@ Task<Status> Log::write_batch() {
   // The entries are taken first, because a truncation may replace them during any suspension. The
   // files then hold the old entries until truncate_files runs.
   std::vector<EntryPointer> entries{cache_.get_entry(durable_index_ + 1)};
+  entries.reserve(std::min(sync_target_index_ - durable_index_, reserved_entry_count));
   std::uint64_t batch_bytes = get_record_size(*entries.front());
   const bool needs_segment = !open_file_ || write_offset_ + batch_bytes > open_capacity_bytes_;
   const std::uint64_t limit_bytes =

@@ -43,7 +43,8 @@ class TestMember final : StateMachine {
 
  private:
   Task<Status> load_state() override;
-  Task<Status> apply_entry(const Entry& entry) override;
+  Step<Status> apply_entry(const Entry& entry) override { return apply_command(entry); }
+  Task<Status> apply_command(const Entry& entry);
   Task<Status> replay_entry(const Entry& entry, RangeReplay& replay) override;
   void handle_step_up(Term term) override;
   void handle_step_down() override;

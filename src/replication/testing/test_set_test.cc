@@ -95,7 +95,7 @@ Task<Result<ReplicaSet>> TestMember::serve_write(const Member& request) {
 
 Task<Status> TestMember::load_state() { co_return Status(); }
 
-Task<Status> TestMember::apply_entry(const Entry& entry) {
+Task<Status> TestMember::apply_command(const Entry& entry) {
   EXPECT_EQ(entry.position.index, store_->get_applied_index() + 1);
   EXPECT_GT(entry.position.time, store_->get_applied_position().time);
   if (entry.payload == rejected_command_) co_return make_error(ErrorCode::bad_value, "rejected");

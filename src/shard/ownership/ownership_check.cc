@@ -74,7 +74,8 @@ OwnershipCheck::OwnershipCheck(Runtime& runtime, const Options& options, Catalog
 MonotonicTime OwnershipCheck::get_deadline(const messages::RequestHeader& header) const {
   const Duration requested = std::chrono::milliseconds(header.timeout_ms());
   const bool is_shorter = requested > Duration() && requested < options_.request_timeout;
-  return runtime_.get_deadline_after(is_shorter ? requested : options_.request_timeout);
+  return runtime_.get_scheduler().get_recent_time() +
+         (is_shorter ? requested : options_.request_timeout);
 }
 
 void OwnershipCheck::expedite_writes() {
@@ -88,12 +89,28 @@ replication::Urgency OwnershipCheck::select_write_urgency() {
   return expedite_deadline_ ? replication::Urgency::immediate : replication::Urgency::batched;
 }
 
-Task<Result<const Collection*>> OwnershipCheck::admit_request(const messages::RequestHeader& header,
+Step<Result<const Collection*>> OwnershipCheck::admit_request(const messages::RequestHeader& header,
                                                               const KeyAccess& access,
                                                               MonotonicTime deadline) {
+  if (const Collection* collection = try_admit_request(header, access)) return collection;
+  return wait_for_admission(header, access, deadline);
+}
+
+const Collection* OwnershipCheck::try_admit_request(const messages::RequestHeader& header,
+                                                    const KeyAccess& access) const {
+  if (runtime_.should_force_slow_path() ||
+      check_request(catalog_, header, access) != Verdict::serve) {
+    return nullptr;
+  }
+  return catalog_.find_latest_collection(IncarnationId{header.incarnation()});
+}
+
+Task<Result<const Collection*>> OwnershipCheck::wait_for_admission(
+    const messages::RequestHeader& header, const KeyAccess& access, MonotonicTime deadline) {
   const auto must_wait = [](Verdict verdict) {
     return verdict == Verdict::fenced || verdict == Verdict::behind;
   };
+  if (runtime_.should_force_slow_path()) co_await yield(runtime_);
   Verdict verdict = check_request(catalog_, header, access);
   if (must_wait(verdict) && !header.skips_queue()) {
     if (queued_count_ >= options_.max_queued_requests) {

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "replication/replica.h"
+#include "runtime/step.h"
 #include "shard/options.h"
 #include "shard/ownership/catalog.h"
 
@@ -49,8 +50,14 @@ class OwnershipCheck {
 
   // Completes when the request may be served, or with the refusal. The result holds until the
   // caller's next suspension.
-  Task<Result<const Collection*>> admit_request(const messages::RequestHeader& header,
+  Step<Result<const Collection*>> admit_request(const messages::RequestHeader& header,
                                                 const KeyAccess& access, MonotonicTime deadline);
+  // The two halves of admit_request. The first returns null unless the request may be served now.
+  const Collection* try_admit_request(const messages::RequestHeader& header,
+                                      const KeyAccess& access) const;
+  Task<Result<const Collection*>> wait_for_admission(const messages::RequestHeader& header,
+                                                     const KeyAccess& access,
+                                                     MonotonicTime deadline);
 
   // Exempts writes from the group commit delay for Options::expedited_write_duration.
   void expedite_writes();

@@ -19,6 +19,10 @@ struct Schema {
   std::string make_document_key(std::string_view key) const {
     return concatenate_key(document_prefix, key);
   }
+  // The same, for a key that is only looked up.
+  storage::InlineKey make_lookup_key(std::string_view key) const {
+    return storage::InlineKey(document_prefix, key);
+  }
   // Returns the part of a document's storage key that ends with its shard key.
   std::string_view get_shard_key_prefix(std::string_view storage_key) const {
     const std::string_view shard_key =

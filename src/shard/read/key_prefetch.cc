@@ -12,7 +12,7 @@ void queue_documents(LogContext& context, IncarnationId incarnation, auto&& keys
   const Collection* collection = context.catalog.find_collection(incarnation);
   if (collection == nullptr) return;
   for (const std::string& key : keys | std::views::take(storage::ValueCache::max_prefetch_count)) {
-    context.store.queue_prefetch(collection->schema->make_document_key(key));
+    context.store.queue_prefetch(collection->schema->make_lookup_key(key));
   }
 }
 
@@ -24,7 +24,7 @@ void queue_key_prefetches(LogContext& context, const messages::GetRequest& reque
 
 void queue_key_prefetches(LogContext& context, const messages::WriteRequest& request) {
   const IncarnationId incarnation{request.header().incarnation()};
-  context.store.queue_prefetch(make_high_water_mark_key(incarnation, request.identity().session()));
+  context.store.queue_prefetch(make_mark_lookup_key(incarnation, request.identity().session()));
   queue_documents(context, incarnation,
                   request.statements() | std::views::transform(&messages::Statement::key));
 }

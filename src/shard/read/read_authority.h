@@ -22,14 +22,14 @@ class ReadAuthority {
 
   // A follower waits for the session's time here, so the ownership check that follows sees every
   // fence and tombstone that precedes that time.
-  Task<Status> acquire(std::int64_t router_time_ms = 0) {
+  Step<Status> acquire(std::int64_t router_time_ms = 0) {
     if (is_follower_) {
-      co_return co_await replica_.prepare_follower_read(HybridTime{options_.after_time()},
-                                                        deadline_, options_.max_lag_ms() * 1ms,
-                                                        WallTime(router_time_ms * 1ms));
+      return replica_.prepare_follower_read(HybridTime{options_.after_time()}, deadline_,
+                                            options_.max_lag_ms() * 1ms,
+                                            WallTime(router_time_ms * 1ms));
     }
-    CO_ASSIGN_OR_RETURN(term_, replica_.check_primary());
-    co_return Status();
+    ASSIGN_OR_RETURN(term_, replica_.check_primary());
+    return Status();
   }
 
   // True on a primary whose pending entries may precede the session's time. The request has
@@ -49,14 +49,20 @@ class ReadAuthority {
   // For a read whose own work may have outlasted the first deadline.
   void set_deadline(MonotonicTime deadline) { deadline_ = deadline; }
 
-  Task<Status> confirm(replication::Urgency urgency = replication::Urgency::batched) {
-    if (is_follower_) co_return replica_.check_follower_read(options_.max_lag_ms() * 1ms);
-    if (const HybridTime time{options_.after_time()}; !replica_.is_time_reserved(time))
-      CO_RETURN_IF_ERROR(co_await replica_.reserve_time(term_, time, deadline_));
-    co_return co_await replica_.confirm_primary(term_, deadline_, urgency);
+  replication::PrimaryWait confirm(replication::Urgency urgency = replication::Urgency::batched) {
+    if (is_follower_) return replica_.check_follower_read(options_.max_lag_ms() * 1ms);
+    if (!replica_.is_time_reserved(HybridTime{options_.after_time()}))
+      return reserve_time_and_confirm(urgency);
+    return replica_.confirm_primary(term_, deadline_, urgency);
   }
 
  private:
+  Task<Status> reserve_time_and_confirm(replication::Urgency urgency) {
+    CO_RETURN_IF_ERROR(
+        co_await replica_.reserve_time(term_, HybridTime{options_.after_time()}, deadline_));
+    co_return co_await replica_.confirm_primary(term_, deadline_, urgency);
+  }
+
   replication::Replica& replica_;
   const messages::ReadOptions& options_;
   MonotonicTime deadline_;

@@ -14,7 +14,7 @@ bool ReadContext::has_pending_write(const messages::RequestHeader& header,
   if (collection == nullptr) return false;
   const Schema& schema = *collection->schema;
   const auto is_pending = [&](std::string_view key) {
-    return overlay.find_value(schema.make_document_key(key)).has_value();
+    return overlay.find_value(schema.make_lookup_key(key)).has_value();
   };
   if (!access.keys.empty()) return std::ranges::any_of(access.keys, is_pending);
   KeyInterval bounds;

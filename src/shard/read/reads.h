@@ -15,6 +15,7 @@ namespace waybill::shard {
 struct KeyAccess;
 class Overlay;
 class OwnershipCheck;
+class RequestGate;
 class Statistics;
 
 inline constexpr std::uint64_t result_permit_bytes = work_sizes::batch_bytes;
@@ -23,6 +24,7 @@ inline constexpr std::uint64_t result_permit_bytes = work_sizes::batch_bytes;
 struct ReadContext : StoreContext {
   replication::Replica& replica;
   const Catalog& catalog;
+  RequestGate& request_gate;
   OwnershipCheck& ownership_check;
   Statistics& statistics;
   rpc::Server& server;
@@ -42,8 +44,9 @@ struct ReadContext : StoreContext {
   bool has_pending_write(const messages::RequestHeader& header, const KeyAccess& access);
 };
 
-Task<Result<rpc::SharedReply<messages::GetReply>>> get_documents(
-    ReadContext& context, const messages::GetRequest& request);
+// Unlike the other handlers, it passes the RequestGate itself.
+using GetCall = rpc::TypedCall<messages::GetRequest, messages::GetReply>;
+rpc::CallTask get_documents(GetCall& call, ReadContext& context);
 
 Task<Result<rpc::SharedReply<messages::ScanReply>>> scan_documents(ReadContext& context,
                                                                    messages::ScanRequest& request);

@@ -91,13 +91,19 @@ bool may_have_written(const HighWaterMark& mark, std::uint64_t key_version,
          (mark.highest_key() >= interval.min || interval.min.starts_with(mark.highest_key()));
 }
 
-HighWaterMark seal_mark(const HighWaterMark& mark, HighWaterMark::State state) {
-  HighWaterMark sealed;
-  sealed.set_transaction_number(mark.transaction_number());
-  sealed.set_logged_time_ms(mark.logged_time_ms());
-  sealed.set_state(state);
-  copy_key_bounds(mark, sealed);
-  return sealed;
+void clear_transaction(HighWaterMark& mark, HighWaterMark::State state) {
+  mark.set_state(state);
+  mark.clear_packed_results();
+  mark.clear_first_result();
+  mark.clear_highest_record_id();
+  mark.clear_attempt();
+  mark.clear_multi_key_version();
+  if (!mark.has_bounds_key_version()) clear_key_bounds(mark);
+}
+
+HighWaterMark seal_mark(HighWaterMark mark, HighWaterMark::State state) {
+  clear_transaction(mark, state);
+  return mark;
 }
 
 HighWaterMark make_inherited_mark(const messages::SessionMark& source,

@@ -17,6 +17,11 @@ inline constexpr std::size_t max_session_bytes = 64;
 inline std::string make_high_water_mark_key(IncarnationId incarnation, std::string_view session) {
   return make_key(high_water_mark_tag, incarnation, session);
 }
+// The same, for a key that is only looked up.
+inline storage::InlineKey make_mark_lookup_key(IncarnationId incarnation,
+                                               std::string_view session) {
+  return storage::InlineKey(make_key(high_water_mark_tag, incarnation), session);
+}
 std::string make_record_key(IncarnationId incarnation, std::string_view session,
                             std::string_view record_id);
 // Returns the key of the mark of the session that owns a retry record.
@@ -36,8 +41,10 @@ void clear_key_bounds(HighWaterMark& mark);
 bool may_have_written(const HighWaterMark& mark, std::uint64_t key_version,
                       const document::KeyInterval& interval);
 
-// Returns `mark` without the fields that describe its transaction.
-HighWaterMark seal_mark(const HighWaterMark& mark, HighWaterMark::State state);
+// Clears the fields that describe the mark's transaction, and sets `state`.
+void clear_transaction(HighWaterMark& mark, HighWaterMark::State state);
+// Returns `mark` after clear_transaction.
+HighWaterMark seal_mark(HighWaterMark mark, HighWaterMark::State state);
 
 HighWaterMark make_inherited_mark(const messages::SessionMark& source, std::int64_t logged_time_ms);
 

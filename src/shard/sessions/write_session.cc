@@ -31,46 +31,58 @@ Result<WriteSession> WriteSession::open(WriteBatch& write_batch, const Collectio
                       identity.session().size(), max_session_bytes);
   }
   WriteSession session(write_batch, schema, identity);
-  session.mark_key_ = make_high_water_mark_key(schema.incarnation, identity.session());
-  ASSIGN_OR_RETURN(std::optional<HighWaterMark> mark,
-                   read_high_water_mark(write_batch, session.mark_key_));
-  session.has_stored_mark_ = mark.has_value();
-  if (!mark) mark = inherited_mark;
-  if (mark && mark->transaction_number() >= identity.transaction_number()) {
-    session.mark_ = *std::move(mark);
+  ASSIGN_OR_RETURN(const bool has_mark, session.load_mark(inherited_mark));
+  HighWaterMark& mark = *session.mark_;
+  if (has_mark && mark.transaction_number() >= identity.transaction_number()) {
     RETURN_IF_ERROR(session.check_mark());
     session.is_repeat_ = true;
   } else {
     // Every owner pulls such a mark by itself, so its successor need not accompany every migration.
-    const bool is_pulled = mark && mark->state() == HighWaterMark::INHERITED &&
+    const bool is_pulled = mark.state() == HighWaterMark::INHERITED &&
                            collection.record.metadata().pulls_inherited_marks();
-    if (mark && !is_pulled) {
-      session.mark_ = seal_mark(*mark, HighWaterMark::ACTIVE);
+    if (has_mark && !is_pulled) {
+      clear_transaction(mark, HighWaterMark::ACTIVE);
     } else {
-      session.mark_.set_bounds_key_version(schema.key_version);
+      mark.Clear();
+      mark.set_bounds_key_version(schema.key_version);
     }
-    session.mark_.set_transaction_number(identity.transaction_number());
+    mark.set_transaction_number(identity.transaction_number());
   }
-  if (session.mark_.bounds_key_version() != schema.key_version) clear_key_bounds(session.mark_);
+  if (mark.bounds_key_version() != schema.key_version) clear_key_bounds(mark);
   return session;
+}
+
+Result<bool> WriteSession::load_mark(const std::optional<HighWaterMark>& inherited_mark) {
+  ASSIGN_OR_RETURN(const storage::Value value, write_batch_.read(make_mark_lookup_key(
+                                                   schema_.incarnation, identity_.session())));
+  has_stored_mark_ = value != nullptr;
+  if (value) {
+    RETURN_IF_ERROR(parse_record(*value, *mark_));
+  } else if (inherited_mark) {
+    *mark_ = *inherited_mark;
+  } else {
+    mark_->Clear();
+    return false;
+  }
+  return true;
 }
 
 Status WriteSession::check_mark() const {
   Runtime& runtime = write_batch_.get_context().runtime;
   const std::int64_t number = identity_.transaction_number();
-  if (mark_.state() == HighWaterMark::INHERITED) {
+  if (mark_->state() == HighWaterMark::INHERITED) {
     WAYBILL_PROBE(runtime, "shard_inherited_mark_refused");
     return set_outcome_unknown(make_error(
         ErrorCode::query_plan_killed, "txnNumber {} was used before the collection {} was dropped",
         number, schema_.name));
   }
-  if (mark_.transaction_number() > number) {
+  if (mark_->transaction_number() > number) {
     WAYBILL_PROBE(runtime, "shard_superseded_number_refused");
     return set_outcome_unknown(make_error(ErrorCode::transaction_too_old,
                                           "txnNumber {} is below the session's txnNumber {}",
-                                          number, mark_.transaction_number()));
+                                          number, mark_->transaction_number()));
   }
-  if (mark_.state() == HighWaterMark::EXPIRED) {
+  if (mark_->state() == HighWaterMark::EXPIRED) {
     WAYBILL_PROBE(runtime, "shard_expired_records_refused");
     return set_outcome_unknown(make_error(ErrorCode::incomplete_transaction_history,
                                           "the retry records of txnNumber {} have expired",
@@ -93,26 +105,26 @@ std::string WriteSession::make_interval_record_id(std::uint32_t statement_index,
 
 Result<std::optional<messages::StatementResult>> WriteSession::find_result(
     std::uint32_t statement_index) {
-  if (auto packed = find_packed_result(mark_.packed_results(), statement_index)) return packed;
-  if (statement_index == 0 && mark_.has_first_result()) return mark_.first_result();
+  if (auto packed = find_packed_result(mark_->packed_results(), statement_index)) return packed;
+  if (statement_index == 0 && mark_->has_first_result()) return mark_->first_result();
   const std::string record_id = make_record_id(statement_index);
-  if (record_id > mark_.highest_record_id()) return std::nullopt;
+  if (record_id > mark_->highest_record_id()) return std::nullopt;
   ASSIGN_OR_RETURN(const storage::Value value, write_batch_.read(make_key_of(record_id)));
   if (!value) return std::nullopt;
   ASSIGN_OR_RETURN(RetryRecord record, parse_record<RetryRecord>(*value));
-  if (record.transaction_number() != mark_.transaction_number()) return std::nullopt;
+  if (record.transaction_number() != mark_->transaction_number()) return std::nullopt;
   return std::move(*record.mutable_result());
 }
 
 void WriteSession::record_result(std::uint32_t statement_index, std::string_view min,
                                  std::string_view max, const messages::StatementResult& result) {
-  extend_key_bounds(mark_, min, max.empty() ? min : max);
-  if (pack_result(*mark_.mutable_packed_results(), statement_index, result)) {
+  extend_key_bounds(*mark_, min, max.empty() ? min : max);
+  if (pack_result(*mark_->mutable_packed_results(), statement_index, result)) {
     is_changed_ = true;
     return;
   }
   if (statement_index == 0 && result.ByteSizeLong() <= max_inline_result_bytes) {
-    *mark_.mutable_first_result() = result;
+    *mark_->mutable_first_result() = result;
     is_changed_ = true;
     return;
   }
@@ -124,14 +136,14 @@ void WriteSession::record_result(std::uint32_t statement_index, std::string_view
 Result<WriteSession::IntervalResults> WriteSession::find_interval_results(
     std::uint32_t statement_index, const KeyInterval& interval) {
   IntervalResults results{.complete_below = interval.max};
-  if (!mark_.has_multi_key_version()) return results;
-  if (mark_.multi_key_version() != schema_.key_version) {
+  if (!mark_->has_multi_key_version()) return results;
+  if (mark_->multi_key_version() != schema_.key_version) {
     return set_outcome_unknown(
         make_error(ErrorCode::query_plan_killed,
                    "the shard key of {} changed during a multi-document write", schema_.name));
   }
   const std::string first_id = make_interval_record_id(statement_index, get_next_key(interval.min));
-  if (first_id > mark_.highest_record_id()) return results;
+  if (first_id > mark_->highest_record_id()) return results;
 
   const std::string end_id =
       make_interval_record_id(statement_index, get_next_key(document::key_space_max));
@@ -152,39 +164,40 @@ Result<WriteSession::IntervalResults> WriteSession::find_interval_results(
 void WriteSession::record_interval_result(std::uint32_t statement_index,
                                           const KeyInterval& interval,
                                           const messages::StatementResult& result) {
-  extend_key_bounds(mark_, interval.min, interval.max);
-  mark_.set_multi_key_version(schema_.key_version);
+  extend_key_bounds(*mark_, interval.min, interval.max);
+  mark_->set_multi_key_version(schema_.key_version);
   stage_record(make_interval_record_id(statement_index, interval.max), interval, result);
 }
 
 void WriteSession::stage_record(std::string record_id, const KeyInterval& interval,
                                 const messages::StatementResult& result) {
   RetryRecord record;
-  record.set_transaction_number(mark_.transaction_number());
+  record.set_transaction_number(mark_->transaction_number());
   record.set_key_version(schema_.key_version);
   *record.mutable_interval() = encode_interval(interval);
   *record.mutable_result() = result;
   write_batch_.put(make_key_of(record_id), record.SerializeAsString(), MutationKind::put_uncached);
-  if (record_id > mark_.highest_record_id()) mark_.set_highest_record_id(std::move(record_id));
+  if (record_id > mark_->highest_record_id()) mark_->set_highest_record_id(std::move(record_id));
   is_changed_ = true;
 }
 
 void WriteSession::raise_attempt(std::uint64_t attempt) {
-  if (attempt <= mark_.attempt()) return;
-  mark_.set_attempt(attempt);
+  if (attempt <= mark_->attempt()) return;
+  mark_->set_attempt(attempt);
   // The statement may choose any document.
-  clear_key_bounds(mark_);
+  clear_key_bounds(*mark_);
   is_changed_ = true;
 }
 
 void WriteSession::stage_mark() {
   if (!std::exchange(is_changed_, false)) return;
-  CHECK(mark_.state() == HighWaterMark::ACTIVE &&
-            mark_.transaction_number() == identity_.transaction_number(),
+  CHECK(mark_->state() == HighWaterMark::ACTIVE &&
+            mark_->transaction_number() == identity_.transaction_number(),
         "txnNumber {} wrote under a mark with txnNumber {} and state={}",
-        identity_.transaction_number(), mark_.transaction_number(), int{mark_.state()});
-  mark_.set_logged_time_ms(write_batch_.get_context().catalog.get_logged_time_ms());
-  write_batch_.put(mark_key_, mark_.SerializeAsString());
+        identity_.transaction_number(), mark_->transaction_number(), int{mark_->state()});
+  mark_->set_logged_time_ms(write_batch_.get_context().catalog.get_logged_time_ms());
+  write_batch_.put(make_high_water_mark_key(schema_.incarnation, identity_.session()),
+                   mark_->SerializeAsString());
 }
 
 }  // namespace waybill::shard

@@ -5,6 +5,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/recycled.h"
 #include "shard/conversions.h"
 #include "shard/ownership/catalog.h"
 #include "shard/sessions/session_records.h"
@@ -41,7 +42,7 @@ class WriteSession {
   void record_interval_result(std::uint32_t statement_index, const KeyInterval& interval,
                               const messages::StatementResult& result);
 
-  std::uint64_t get_attempt() const { return mark_.attempt(); }
+  std::uint64_t get_attempt() const { return mark_->attempt(); }
   void raise_attempt(std::uint64_t attempt);
 
   // Stages the mark if it has changed. Call it before the step's entry is appended.
@@ -52,6 +53,8 @@ class WriteSession {
                const messages::WriteIdentity& identity)
       : write_batch_(write_batch), schema_(schema), identity_(identity) {}
 
+  // Returns false, with an empty mark_, if the session has neither a stored nor an inherited mark.
+  Result<bool> load_mark(const std::optional<HighWaterMark>& inherited_mark);
   Status check_mark() const;
   std::string make_interval_record_id(std::uint32_t statement_index, std::string_view max) const;
   std::string make_key_of(std::string_view record_id) const;
@@ -61,8 +64,7 @@ class WriteSession {
   WriteBatch& write_batch_;
   const Schema& schema_;
   const messages::WriteIdentity& identity_;
-  std::string mark_key_;
-  HighWaterMark mark_;
+  Recycled<HighWaterMark> mark_;
   bool has_stored_mark_ = false;
   // The stored mark has the command's transaction number.
   bool is_repeat_ = false;

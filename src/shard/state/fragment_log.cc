@@ -111,7 +111,7 @@ Task<Status> LoggedFragments::commit_fragments(std::vector<storage::Value> fragm
   co_return Status();
 }
 
-void LoggedFragments::stage_mutations(WriteBatch& write_batch, std::vector<Mutation> mutations) {
+void LoggedFragments::stage_mutations(WriteBatch& write_batch, std::span<Mutation> mutations) {
   CHECK(!prefix_.empty(), "{} mutations have no committed fragments", mutations.size());
   prefix_.clear();
   for (Mutation& consumption : consumptions_) write_batch.stage_mutation(std::move(consumption));

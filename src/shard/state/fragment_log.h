@@ -38,9 +38,9 @@ class LoggedFragments {
 
   // Commits the result of encode_fragments. Call it once.
   Task<Status> commit_fragments(std::vector<storage::Value> fragments);
-  // Stages `mutations`, which the committed fragments encode. Requires the term of that commit, and
-  // that the entry consumes no other write's fragments.
-  void stage_mutations(WriteBatch& write_batch, std::vector<Mutation> mutations);
+  // Takes and stages `mutations`, which the committed fragments encode. Requires the term of that
+  // commit, and that the entry consumes no other write's fragments.
+  void stage_mutations(WriteBatch& write_batch, std::span<Mutation> mutations);
 
  private:
   LogContext& context_;

@@ -88,34 +88,42 @@ std::vector<storage::Value> encode_fragments(std::span<const Mutation> mutations
 }
 
 Result<std::vector<Mutation>> decode_payload(std::string_view payload) {
+  std::vector<Mutation> mutations;
+  RETURN_IF_ERROR(decode_payload(payload, mutations));
+  return mutations;
+}
+
+Status decode_payload(std::string_view payload, std::vector<Mutation>& mutations) {
   if (!has_known_version(payload)) {
     return make_error(ErrorCode::unsupported_format,
                       "shard log entry has format version 0x{}, expected at most {}",
                       to_hex(payload.substr(0, 1)), int{format_version});
   }
   payload.remove_prefix(1);
-  std::vector<Mutation> mutations;
-  mutations.reserve(2);
-  storage::Value last_value;
+  std::size_t count = 0;
+  std::optional<std::size_t> last_put;
   while (const std::optional<MutationView> view = consume_mutation(payload)) {
     if (view->kind == MutationKind::change_record) continue;
-    Mutation& mutation = mutations.emplace_back();
+    if (count == mutations.size()) mutations.emplace_back();
+    Mutation& mutation = mutations[count];
     mutation.kind = view->kind;
     mutation.key = view->key;
-    if (has_operand(view->kind)) {
-      mutation.operand = view->value;
-    } else if (view->kind != MutationKind::remove) {
+    mutation.value.reset();
+    mutation.operand = has_operand(view->kind) ? view->value : std::string_view();
+    mutation.change_record.clear();
+    mutation.is_in_fragments = false;
+    if (!has_operand(view->kind) && view->kind != MutationKind::remove) {
       // The index entries of a document have equal values, so they share one.
-      if (!last_value || *last_value != view->value)
-        last_value = storage::make_value(std::string(view->value));
-      mutation.value = last_value;
+      const bool is_repeated = last_put && *mutations[*last_put].value == view->value;
+      mutation.value =
+          is_repeated ? mutations[*last_put].value : storage::make_value(std::string(view->value));
+      last_put = count;
     }
+    ++count;
   }
-  if (!payload.empty()) {
-    return make_error(ErrorCode::corruption, "mutation {} of a shard log entry is malformed",
-                      mutations.size());
-  }
-  return mutations;
+  mutations.resize(count);
+  if (payload.empty()) return {};
+  return make_error(ErrorCode::corruption, "mutation {} of a shard log entry is malformed", count);
 }
 
 Result<std::vector<MutationView>> view_payload(std::string_view payload) {

@@ -68,6 +68,8 @@ std::vector<storage::Value> encode_fragments(std::span<const Mutation> mutations
 
 // Fails with unsupported_format or corruption.
 Result<std::vector<Mutation>> decode_payload(std::string_view payload);
+// The same, but replaces the elements of `mutations`, and reuses their memory.
+Status decode_payload(std::string_view payload, std::vector<Mutation>& mutations);
 
 struct MutationView {
   MutationKind kind;

@@ -96,14 +96,14 @@ void Overlay::seal_entry(replication::LogIndex index) {
   staged_bytes_ = 0;
 }
 
-std::optional<std::vector<Mutation>> Overlay::take_entry(replication::LogIndex index) {
+bool Overlay::take_entry(replication::LogIndex index, std::vector<Mutation>& mutations) {
   CHECK(staged_count_ == 0, "{} mutations were staged across a suspension", staged_count_);
-  if (entries_.empty()) return std::nullopt;
+  if (entries_.empty()) return false;
   CHECK(entries_.front().index == index, "applying index={} while index={} is pending", index,
         entries_.front().index);
-  std::vector<Mutation> taken(entries_.front().mutation_count);
+  mutations.resize(entries_.front().mutation_count);
   entries_.pop_front();
-  for (Mutation& target : taken) {
+  for (Mutation& target : mutations) {
     Mutation& mutation = mutations_.front();
     const auto found = last_mutations_.find(mutation.key);
     if (found != last_mutations_.end() && found->second == &mutation) last_mutations_.erase(found);
@@ -112,7 +112,7 @@ std::optional<std::vector<Mutation>> Overlay::take_entry(replication::LogIndex i
     mutations_.pop_front();
     ++first_number_;
   }
-  return taken;
+  return true;
 }
 
 void Overlay::clear() {

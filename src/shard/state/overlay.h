@@ -9,6 +9,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/bytes.h"
 #include "replication/entry.h"
 #include "runtime/scheduler.h"
 #include "shard/state/log_entry.h"
@@ -54,14 +55,19 @@ class Overlay {
   // Records that the staged mutations were appended at `index`.
   void seal_entry(replication::LogIndex index);
 
-  // Removes and returns the mutations of the entry at `index`, if this member sealed it.
-  std::optional<std::vector<Mutation>> take_entry(replication::LogIndex index);
+  // Replaces `mutations` with those of the entry at `index`, and removes them. Returns false, and
+  // changes nothing, unless this member sealed that entry.
+  bool take_entry(replication::LogIndex index, std::vector<Mutation>& mutations);
   void clear();
 
  private:
   struct SealedEntry {
     replication::LogIndex index;
     std::size_t mutation_count;
+  };
+
+  struct KeyHash {
+    std::size_t operator()(std::string_view key) const { return compute_checksum(key); }
   };
 
   void unorder_first_mutation();
@@ -72,7 +78,7 @@ class Overlay {
   std::size_t staged_count_ = 0;
   std::size_t staged_bytes_ = 0;
   // The last mutation of each key. Each map key views that mutation's key.
-  absl::flat_hash_map<std::string_view, const Mutation*> last_mutations_;
+  absl::flat_hash_map<std::string_view, const Mutation*, KeyHash> last_mutations_;
   // The first ordered_count_ mutations. Only find_changes adds to them, so that writes without
   // range reads do not pay for the order. Equal keys are in log order.
   std::size_t ordered_count_ = 0;

@@ -13,13 +13,19 @@ void append_put(Overlay& overlay, replication::LogIndex index, std::string key, 
   overlay.seal_entry(index);
 }
 
+std::vector<Mutation> take_entry(Overlay& overlay, replication::LogIndex index) {
+  std::vector<Mutation> mutations;
+  EXPECT_TRUE(overlay.take_entry(index, mutations));
+  return mutations;
+}
+
 TEST(OverlayTest, KeepsLatestValueUntilItsOwnEntryIsApplied) {
   Overlay overlay;
   append_put(overlay, 1, "key", "first");
   append_put(overlay, 2, "key", "second");
-  EXPECT_EQ(*overlay.take_entry(1)->front().value, "first");
+  EXPECT_EQ(*take_entry(overlay, 1).front().value, "first");
   EXPECT_EQ(**overlay.find_value("key"), "second");
-  EXPECT_TRUE(overlay.take_entry(2).has_value());
+  EXPECT_EQ(take_entry(overlay, 2).size(), 1);
   EXPECT_FALSE(overlay.find_value("key").has_value());
 }
 
@@ -29,7 +35,7 @@ TEST(OverlayTest, WatchHoldsPendingAndLaterWritesOfItsRangeAfterTheyAreApplied) 
   const Overlay::Watch watch(overlay, storage::make_prefix_range("b"));
   append_put(overlay, 2, "b2", "later");
   append_put(overlay, 3, "c", "outside");
-  for (replication::LogIndex index = 1; index <= 3; ++index) overlay.take_entry(index);
+  for (replication::LogIndex index = 1; index <= 3; ++index) take_entry(overlay, index);
   ASSERT_EQ(watch.get_changes().size(), 2);
   EXPECT_EQ(*watch.get_changes().at("b1"), "pending");
   EXPECT_EQ(*watch.get_changes().at("b2"), "later");
@@ -61,11 +67,11 @@ TEST(OverlayTest, FindsTheLatestChangesOfARangeWhileEntriesComeAndGo) {
     const Overlay::Changes changes = overlay.find_changes(range);
     EXPECT_EQ(changes.size(), index <= 2 ? 2 : 1);
     EXPECT_EQ(*changes.at("b2"), "last");
-    overlay.take_entry(index);
+    take_entry(overlay, index);
   }
   append_put(overlay, 6, "b3", "never ordered");
-  overlay.take_entry(5);
-  overlay.take_entry(6);
+  take_entry(overlay, 5);
+  take_entry(overlay, 6);
   EXPECT_TRUE(overlay.find_changes({}).empty());
 }
 

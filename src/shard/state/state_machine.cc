@@ -18,15 +18,18 @@ namespace waybill::shard {
 namespace {
 
 constexpr std::size_t max_prefetch_count = 256;
+// The memory of a larger entry's mutations is not kept for the next.
+constexpr std::size_t max_reused_mutation_count = 256;
+constexpr std::size_t max_reused_mutation_bytes = 4 * kibibyte;
 
-void add_to_batch(storage::WriteBatch& batch, Mutation mutation) {
-  if (mutation.kind == MutationKind::remove_range) {
-    batch.remove_range({std::move(mutation.key), *mutation.value});
-    return;
-  }
-  if (mutation.kind == MutationKind::put_run) return batch.put_run(std::move(mutation.value));
-  const bool is_cached = mutation.value && mutation.kind != MutationKind::put_uncached;
-  batch.put(std::move(mutation.key), std::move(mutation.value),
+// Takes the mutation's value.
+void add_to_batch(storage::WriteBatch& batch, Mutation& mutation) {
+  storage::Value value = std::move(mutation.value);
+  if (mutation.kind == MutationKind::remove_range)
+    return batch.remove_range({mutation.key, *value});
+  if (mutation.kind == MutationKind::put_run) return batch.put_run(std::move(value));
+  const bool is_cached = value && mutation.kind != MutationKind::put_uncached;
+  batch.put(mutation.key, std::move(value),
             is_cached ? storage::CachePolicy::keep : storage::CachePolicy::bypass);
 }
 
@@ -69,33 +72,63 @@ Task<Result<storage::Value>> compute_successor(LogContext& context, storage::Val
 }
 
 // Computes the values of the patches among the mutations of the next entry.
-Task<Status> resolve_patches(LogContext& context, std::span<Mutation> mutations) {
-  // Of the first `indexed_count` mutations, so an entry that begins with its only patch adds none.
-  absl::flat_hash_map<std::string_view, const Mutation*> last_mutations;
-  std::size_t indexed_count = 0;
-  for (Mutation& mutation : mutations) {
-    if (!is_patch(mutation)) continue;
-    for (; &mutations[indexed_count] != &mutation; ++indexed_count) {
-      last_mutations[mutations[indexed_count].key] = &mutations[indexed_count];
+class PatchResolver {
+ public:
+  PatchResolver(LogContext& context, std::span<Mutation> mutations)
+      : context_(context), mutations_(mutations) {}
+
+  // Returns false at the first patch whose predecessor is large or not in memory.
+  Result<bool> try_resolve_patches() {
+    for (; position_ < mutations_.size(); ++position_) {
+      Mutation& mutation = mutations_[position_];
+      if (!is_patch(mutation) || mutation.value) continue;
+      const std::optional<storage::Value> predecessor = find_predecessor();
+      if (!predecessor || is_large(context_, *predecessor) ||
+          context_.runtime.should_force_slow_path()) {
+        return false;
+      }
+      WAYBILL_PROBE(context_.runtime, "shard_patch_applied");
+      ASSIGN_OR_RETURN(mutation.value, patch_value(*predecessor, mutation.operand));
     }
-    const auto earlier = last_mutations.find(mutation.key);
-    std::optional<storage::Value> predecessor = earlier != last_mutations.end()
-                                                    ? earlier->second->value
-                                                    : context.store.get_cached(mutation.key);
+    return true;
+  }
+
+  // Resolves the patch at which try_resolve_patches has stopped.
+  Task<Status> resolve_blocked_patch() {
+    Mutation& mutation = mutations_[position_];
+    std::optional<storage::Value> predecessor = find_predecessor();
     if (!predecessor) {
-      CO_ASSIGN_OR_RETURN(predecessor, co_await context.store.get(mutation.key));
+      CO_ASSIGN_OR_RETURN(predecessor, co_await context_.store.get(mutation.key));
     }
-    WAYBILL_PROBE(context.runtime, "shard_patch_applied");
-    if (is_large(context, *predecessor)) {
+    if (is_large(context_, *predecessor)) {
       CO_ASSIGN_OR_RETURN(mutation.value,
-                          co_await compute_successor(context, *std::move(predecessor),
+                          co_await compute_successor(context_, *std::move(predecessor),
                                                      std::move(mutation.operand)));
     } else {
       CO_ASSIGN_OR_RETURN(mutation.value, patch_value(*predecessor, mutation.operand));
     }
+    co_return Status();
   }
-  co_return Status();
-}
+
+ private:
+  // Of the mutation at position_. Returns nullopt if only the disk has it.
+  std::optional<storage::Value> find_predecessor() {
+    for (; indexed_count_ < position_; ++indexed_count_) {
+      last_mutations_[mutations_[indexed_count_].key] = &mutations_[indexed_count_];
+    }
+    const std::string_view key = mutations_[position_].key;
+    const auto earlier = position_ == 0 ? last_mutations_.end() : last_mutations_.find(key);
+    if (earlier != last_mutations_.end()) return earlier->second->value;
+    return context_.store.get_cached(key);
+  }
+
+  LogContext& context_;
+  std::span<Mutation> mutations_;
+  std::size_t position_ = 0;
+  // Of the first indexed_count_ mutations, so an entry that begins with its only patch adds none.
+  absl::flat_hash_map<std::string_view, const Mutation*> last_mutations_;
+  std::size_t indexed_count_ = 0;
+};
 
 Task<Status> load_catalog(LogContext& context) {
   std::vector<Mutation> content;
@@ -122,34 +155,52 @@ Task<Status> StateMachine::load_state() {
   co_return co_await load_catalog(context_);
 }
 
-Task<Status> StateMachine::apply_entry(const replication::Entry& entry) {
+Step<Status> StateMachine::apply_entry(const replication::Entry& entry) {
   const replication::LogPosition& position = entry.position;
-  if (position.index <= context_.store.get_applied_index()) co_return Status();
-
-  std::optional<std::vector<Mutation>> mutations = context_.overlay.take_entry(position.index);
-  storage::WriteBatch batch;
-  if (mutations) {
-    listener_.observe_commit(*mutations);
-  } else {
-    batch.mark_as_standby();
-    CO_ASSIGN_OR_RETURN(mutations, decode_payload(entry.payload));
-    if (std::ranges::any_of(*mutations, is_fragment_consumption)) {
-      CO_RETURN_IF_ERROR(co_await expand_fragments(context_, *mutations));
-    }
-    if (std::ranges::any_of(*mutations, is_patch)) {
-      CO_RETURN_IF_ERROR(co_await resolve_patches(context_, *mutations));
-    }
+  if (position.index <= context_.store.get_applied_index()) return Status();
+  if (context_.overlay.take_entry(position.index, mutations_)) {
+    listener_.observe_commit(mutations_);
+    return apply_mutations(position, /*is_standby=*/false);
   }
-  CO_RETURN_IF_ERROR(context_.catalog.apply_mutations(*mutations));
+  RETURN_IF_ERROR(decode_payload(entry.payload, mutations_));
+  if (std::ranges::none_of(mutations_, is_fragment_consumption)) {
+    ASSIGN_OR_RETURN(const bool is_resolved,
+                     PatchResolver(context_, mutations_).try_resolve_patches());
+    if (is_resolved) return apply_mutations(position, /*is_standby=*/true);
+  }
+  return resolve_and_apply(position);
+}
+
+Task<Status> StateMachine::resolve_and_apply(replication::LogPosition position) {
+  if (std::ranges::any_of(mutations_, is_fragment_consumption)) {
+    CO_RETURN_IF_ERROR(co_await expand_fragments(context_, mutations_));
+  }
+  PatchResolver resolver(context_, mutations_);
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const bool is_resolved, resolver.try_resolve_patches());
+    if (is_resolved) co_return apply_mutations(position, /*is_standby=*/true);
+    CO_RETURN_IF_ERROR(co_await resolver.resolve_blocked_patch());
+  }
+}
+
+Status StateMachine::apply_mutations(const replication::LogPosition& position, bool is_standby) {
+  RETURN_IF_ERROR(context_.catalog.apply_mutations(mutations_));
   if (!context_.shard_key_cache.empty()) {
-    for (const Mutation& mutation : *mutations) update_shard_key_cache(context_, mutation);
+    for (const Mutation& mutation : mutations_) update_shard_key_cache(context_, mutation);
   }
-
-  batch.get_mutations().reserve(mutations->size());
-  for (Mutation& mutation : *mutations) add_to_batch(batch, std::move(mutation));
-  context_.store.apply(std::move(batch),
-                       {position.index, to_underlying(position.term), position.time});
-  co_return Status();
+  storage::WriteBatch batch;
+  if (is_standby) batch.mark_as_standby();
+  batch.get_mutations().reserve(mutations_.size());
+  for (Mutation& mutation : mutations_) add_to_batch(batch, mutation);
+  context_.store.apply(std::move(batch), to_applied_position(position));
+  const auto is_large_mutation = [](const Mutation& mutation) {
+    return mutation.key.size() + mutation.operand.size() > max_reused_mutation_bytes;
+  };
+  if (mutations_.size() > max_reused_mutation_count ||
+      std::ranges::any_of(mutations_, is_large_mutation)) {
+    mutations_ = std::vector<Mutation>();
+  }
+  return {};
 }
 
 Task<Status> StateMachine::replay_entry(const replication::Entry& entry,
@@ -166,7 +217,7 @@ Task<Status> StateMachine::replay_entry(const replication::Entry& entry,
                                                      std::move(mutation.operand)));
     }
     storage::WriteBatch batch;
-    add_to_batch(batch, std::move(mutation));
+    add_to_batch(batch, mutation);
     replay.apply_batch(std::move(batch));
   }
   co_return Status();

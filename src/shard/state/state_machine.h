@@ -1,6 +1,7 @@
 #pragma once
 
 #include <span>
+#include <vector>
 
 #include "replication/state_machine.h"
 #include "shard/state/contexts.h"
@@ -28,7 +29,7 @@ class StateMachine final : public replication::StateMachine {
       : context_(context), listener_(listener), prefetches_(runtime, WorkClass::point) {}
 
   Task<Status> load_state() override;
-  Task<Status> apply_entry(const replication::Entry& entry) override;
+  Step<Status> apply_entry(const replication::Entry& entry) override;
   Task<Status> replay_entry(const replication::Entry& entry,
                             replication::RangeReplay& replay) override;
   void prefetch_entries(std::span<const replication::EntryPointer> entries) override;
@@ -36,8 +37,15 @@ class StateMachine final : public replication::StateMachine {
   void handle_step_down() override;
 
  private:
+  // The slow path of apply_entry, for decoded mutations_ that need the disk or a background job.
+  Task<Status> resolve_and_apply(replication::LogPosition position);
+  // Applies mutations_, all of which have their values.
+  Status apply_mutations(const replication::LogPosition& position, bool is_standby);
+
   LogContext& context_;
   Listener& listener_;
+  // Of the entry that is being applied. Between entries it only keeps its memory.
+  std::vector<Mutation> mutations_;
   TaskGroup prefetches_;
 };
 

@@ -28,6 +28,7 @@
 #include "base/bytes.h"
 #include "base/identifiers.h"
 #include "document/key_interval.h"
+#include "storage/inline_key.h"
 #include "storage/types.h"
 
 namespace waybill::shard {

@@ -222,10 +222,10 @@ HybridTime WriteBatch::get_operation_time() const {
                                                    : context_.replica.get_applied_time();
 }
 
-Task<Status> WriteBatch::wait_for_commit(MonotonicTime deadline) {
-  if (has_read_since_append_) co_return co_await context_.replica.wait_for_barrier(term_, deadline);
-  if (has_appended()) co_return co_await context_.replica.wait_for_commit(last_position_, deadline);
-  co_return Status();
+replication::PrimaryWait WriteBatch::wait_for_commit(MonotonicTime deadline) {
+  if (has_read_since_append_) return context_.replica.wait_for_barrier(term_, deadline);
+  if (has_appended()) return context_.replica.wait_for_commit(last_position_, deadline);
+  return Status();
 }
 
 }  // namespace waybill::shard

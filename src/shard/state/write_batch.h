@@ -118,7 +118,7 @@ class WriteBatch {
   Task<Status> commit_step(const Step& step);
 
   // Suspends until everything that this batch wrote or read is committed.
-  Task<Status> wait_for_commit(MonotonicTime deadline = no_deadline);
+  replication::PrimaryWait wait_for_commit(MonotonicTime deadline = no_deadline);
 
  private:
   struct LoadedRange {

@@ -36,21 +36,21 @@ void remove_common_keys(Keys& old_keys, Keys& new_keys) {
 class ChangePlanner {
  public:
   ChangePlanner(const Schema& schema, const DocumentChange& change, const ChangeRules& rules,
-                const PlanLimits& limits)
-      : schema_(schema), change_(change), rules_(rules), limits_(limits) {}
+                const PlanLimits& limits, ChangePlan& plan)
+      : schema_(schema), change_(change), rules_(rules), limits_(limits), plan_(plan) {}
 
-  Result<std::optional<ChangePlan>> make_plan() && {
+  Result<bool> make_plan() && {
     if (rules_.put_kind) changed_bytes_ = get_size(change_.new_document);
     const bool is_slow = is_large_update() && !limits_.is_updated_on_loop(change_.old_document);
-    if (limits_.is_on_loop && (is_slow || exceeds_slice())) return std::nullopt;
+    if (limits_.is_on_loop && (is_slow || exceeds_slice())) return false;
     for (const Index& index : schema_.indexes.get_indexes()) {
-      if (limits_.is_on_loop && has_many_keys(index)) return std::nullopt;
+      if (limits_.is_on_loop && has_many_keys(index)) return false;
       RETURN_IF_ERROR(compare_keys(index));
-      if (limits_.is_on_loop && exceeds_slice()) return std::nullopt;
+      if (limits_.is_on_loop && exceeds_slice()) return false;
     }
     for (IndexChange& changed : index_changes_) add_entries(changed);
     if (rules_.put_kind) add_document();
-    return std::move(plan_);
+    return true;
   }
 
  private:
@@ -190,8 +190,10 @@ class ChangePlanner {
 
   void add_document() {
     const storage::Value& document = change_.new_document;
-    Mutation mutation{document ? *rules_.put_kind : MutationKind::remove,
-                      schema_.make_document_key(change_.key), document};
+    Mutation& mutation = plan_.mutations.emplace_back();
+    mutation.kind = document ? *rules_.put_kind : MutationKind::remove;
+    mutation.key = schema_.make_document_key(change_.key);
+    mutation.value = document;
     const bool is_client_write = rules_.put_kind == MutationKind::put;
     // The log must hold the whole document of a replacement.
     std::optional<UpdateDescription> update;
@@ -214,13 +216,13 @@ class ChangePlanner {
           encode_change_record(schema_, mutation, change_.old_document,
                                update ? &update->fields : nullptr, patch ? &*patch : nullptr);
     }
-    plan_.mutations.push_back(std::move(mutation));
   }
 
   const Schema& schema_;
   const DocumentChange& change_;
   const ChangeRules& rules_;
   const PlanLimits& limits_;
+  ChangePlan& plan_;
   std::vector<IndexChange> index_changes_;
   ArrayComparisonCache arrays_;
   // Of the document in all indexes so far, changed or not. Only the loop limits key_count_.
@@ -229,14 +231,13 @@ class ChangePlanner {
   // Of the document and the entries that go into the log.
   std::size_t changed_bytes_ = 0;
   bool adds_entries_ = false;
-  ChangePlan plan_;
 };
 
 }  // namespace
 
-Result<std::optional<ChangePlan>> plan_change(const Schema& schema, const DocumentChange& change,
-                                              const ChangeRules& rules, const PlanLimits& limits) {
-  return ChangePlanner(schema, change, rules, limits).make_plan();
+Result<bool> plan_change(const Schema& schema, const DocumentChange& change,
+                         const ChangeRules& rules, const PlanLimits& limits, ChangePlan& plan) {
+  return ChangePlanner(schema, change, rules, limits, plan).make_plan();
 }
 
 }  // namespace waybill::shard

@@ -2,6 +2,8 @@
 
 // Turns a change of one document into mutations. It reads no state, so any thread may run it.
 
+#include <absl/container/inlined_vector.h>
+
 #include <optional>
 #include <span>
 #include <string>
@@ -49,7 +51,7 @@ struct ChangePlan {
     std::vector<std::string> keys;
   };
 
-  std::vector<Mutation> mutations;
+  absl::InlinedVector<Mutation, 1> mutations;
   // The added keys that no other document may have.
   std::vector<UniqueKeys> unique_keys;
 };
@@ -75,8 +77,9 @@ struct PlanLimits {
   bool is_on_loop = true;
 };
 
-// Returns nullopt only if limits.is_on_loop. The plan points into `schema`.
-Result<std::optional<ChangePlan>> plan_change(const Schema& schema, const DocumentChange& change,
-                                              const ChangeRules& rules, const PlanLimits& limits);
+// Fills `plan`, which must be empty, and then points into `schema`. Gives up, and returns false,
+// only if limits.is_on_loop.
+Result<bool> plan_change(const Schema& schema, const DocumentChange& change,
+                         const ChangeRules& rules, const PlanLimits& limits, ChangePlan& plan);
 
 }  // namespace waybill::shard

@@ -69,22 +69,19 @@ Status CompiledStatement::compile() {
   return {};
 }
 
-Result<CompiledStatement::Effect> CompiledStatement::evaluate(const Schema& schema,
-                                                              const storage::Value& document,
-                                                              HybridTime timestamp,
-                                                              std::int64_t date_ms) {
+Status CompiledStatement::evaluate(const Schema& schema, const storage::Value& document,
+                                   Effect& effect) {
   RETURN_IF_ERROR(compile());
-  Effect effect{.application = {.timestamp = to_underlying(timestamp), .date_ms = date_ms}};
   if (document) {
-    if (input_ == Input::match) return apply_to_match(schema, document, std::move(effect));
+    if (input_ == Input::match) return apply_to_match(schema, document, effect);
     ASSIGN_OR_RETURN(const bool is_match, match_candidate(schema, DocumentView(*document)));
-    if (is_match) return apply_to_match(schema, document, std::move(effect));
+    if (is_match) return apply_to_match(schema, document, effect);
   }
-  if (update_ && statement_->is_upsert()) return build_upsert(schema, std::move(effect));
+  if (update_ && statement_->is_upsert()) return build_upsert(schema, effect);
   effect.new_document = document;
   // After a look-up another document may match, so "no match" is not this shard's to decide.
   effect.result.set_is_attempt_void(statement_->attempt() != 0);
-  return effect;
+  return {};
 }
 
 Result<bool> CompiledStatement::match_candidate(const Schema& schema, DocumentView document) const {
@@ -103,9 +100,8 @@ Result<bool> CompiledStatement::match_candidate(const Schema& schema, DocumentVi
   return sort_key <= statement_->max_sort_key();
 }
 
-Result<CompiledStatement::Effect> CompiledStatement::apply_to_match(const Schema& schema,
-                                                                    const storage::Value& document,
-                                                                    Effect effect) const {
+Status CompiledStatement::apply_to_match(const Schema& schema, const storage::Value& document,
+                                         Effect& effect) const {
   effect.result.set_count(1);
   if (update_) {
     ASSIGN_OR_RETURN(std::string updated,
@@ -118,12 +114,10 @@ Result<CompiledStatement::Effect> CompiledStatement::apply_to_match(const Schema
     effect.result.set_modified_count(is_modified ? 1 : 0);
     effect.is_replacement = update_->is_replacement() || (is_identical && has_moved_id);
   }
-  RETURN_IF_ERROR(return_document(document, effect));
-  return effect;
+  return return_document(document, effect);
 }
 
-Result<CompiledStatement::Effect> CompiledStatement::build_upsert(const Schema& schema,
-                                                                  Effect effect) const {
+Status CompiledStatement::build_upsert(const Schema& schema, Effect& effect) const {
   const document::ValueView default_id(document::BsonType::object_id, statement_->default_id());
   ASSIGN_OR_RETURN(std::string upserted, update_->build_upsert(default_id, effect.application));
   effect.new_document = storage::make_value(std::move(upserted));
@@ -141,7 +135,7 @@ Result<CompiledStatement::Effect> CompiledStatement::build_upsert(const Schema& 
   RETURN_IF_ERROR(return_document(nullptr, effect));
   effect.result.set_count(1);
   effect.result.set_upserted_id(document::Builder().append_value("_id", view.get("_id")).finish());
-  return effect;
+  return {};
 }
 
 Status CompiledStatement::return_document(const storage::Value& old_document,

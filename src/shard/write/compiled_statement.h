@@ -46,7 +46,7 @@ class CompiledStatement {
   // Of the BSON that `compile` reads.
   std::size_t get_byte_count() const;
   PlanRequest make_plan_request() const;
-  // False if `evaluate` does not use its `timestamp` and `date_ms`.
+  // False if `evaluate` does not use the values of $currentDate.
   bool may_need_timestamp() const;
 
   // Does nothing after its first success.
@@ -55,17 +55,15 @@ class CompiledStatement {
   // Requires a successful `compile`.
   const query::Matcher& get_matcher() const { return matcher_; }
 
-  // `document` is null if there is none. Compiles first. `timestamp` and `date_ms` are the values
-  // of $currentDate.
-  Result<Effect> evaluate(const Schema& schema, const storage::Value& document,
-                          HybridTime timestamp, std::int64_t date_ms);
+  // `document` is null if there is none. Compiles first. `effect` must be new, except that the
+  // inputs of its `application` are the values of $currentDate.
+  Status evaluate(const Schema& schema, const storage::Value& document, Effect& effect);
 
  private:
   // Evaluates the filter, the hint and max_sort_key.
   Result<bool> match_candidate(const Schema& schema, document::DocumentView document) const;
-  Result<Effect> apply_to_match(const Schema& schema, const storage::Value& document,
-                                Effect effect) const;
-  Result<Effect> build_upsert(const Schema& schema, Effect effect) const;
+  Status apply_to_match(const Schema& schema, const storage::Value& document, Effect& effect) const;
+  Status build_upsert(const Schema& schema, Effect& effect) const;
   Status return_document(const storage::Value& old_document, Effect& effect) const;
 
   std::shared_ptr<const messages::Statement> statement_;

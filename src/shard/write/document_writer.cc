@@ -55,55 +55,52 @@ bool have_same_bytes(const storage::Value& left, const storage::Value& right) {
   return left == right || (left && right && *left == *right);
 }
 
-// Returns nullopt only if limits.is_on_loop.
-Result<std::optional<PreparedWrite>> prepare_write(const WriteInput& input,
-                                                   const PlanLimits& limits) {
-  PreparedWrite write;
+// `write` must be new. Returns false only if limits.is_on_loop.
+Result<bool> prepare_write(const WriteInput& input, const PlanLimits& limits,
+                           PreparedWrite& write) {
   if (input.statement) {
-    ASSIGN_OR_RETURN(write.effect,
-                     input.statement->evaluate(*input.schema, input.change.old_document,
-                                               input.timestamp, input.date_ms));
+    write.effect.application.timestamp = to_underlying(input.timestamp);
+    write.effect.application.date_ms = input.date_ms;
+    RETURN_IF_ERROR(
+        input.statement->evaluate(*input.schema, input.change.old_document, write.effect));
   } else {
     write.effect.new_document = input.change.new_document;
   }
   const DocumentChange change = write.get_change(input);
-  if (input.statement && change.new_document == change.old_document) return write;
-  Result<std::optional<ChangePlan>> plan = plan_change(*input.schema, change, input.rules, limits);
-  if (!plan.ok()) {
-    if (write.effect.upserted_key.empty()) return std::move(plan).error();
-    write.plan_status = std::move(plan).error();
-    return write;
-  }
-  if (!*plan) return std::nullopt;
-  write.plan = **std::move(plan);
-  return write;
+  if (input.statement && change.new_document == change.old_document) return true;
+  Result<bool> is_planned = plan_change(*input.schema, change, input.rules, limits, write.plan);
+  if (is_planned.ok() || write.effect.upserted_key.empty()) return is_planned;
+  write.plan = {};
+  write.plan_status = std::move(is_planned).error();
+  return true;
 }
 
-Result<std::optional<PreparedWrite>> prepare_on_loop(const WriteInput& input,
-                                                     const Options& options) {
-  const PlanLimits limits(options);
+// Returns false if the write has to be prepared in the background.
+Result<bool> prepare_on_loop(LogContext& context, const WriteInput& input, PreparedWrite& write) {
+  const PlanLimits limits(context.options);
   if (input.statement && (input.statement->get_byte_count() >= limits.large_document_bytes ||
                           input.statement->evaluates_slow_filter() ||
-                          !limits.is_updated_on_loop(input.change.old_document))) {
-    return std::nullopt;
+                          !limits.is_updated_on_loop(input.change.old_document) ||
+                          context.runtime.should_force_slow_path())) {
+    return false;
   }
   const query::WorkBudget budget(Scheduler::get_quantum());
-  Result<std::optional<PreparedWrite>> write = prepare_write(input, limits);
-  if (!query::WorkBudget::is_exhausted()) return write;
+  Result<bool> is_prepared = prepare_write(input, limits, write);
+  if (!query::WorkBudget::is_exhausted()) return is_prepared;
   if (input.statement) input.statement->discard_compilation();
-  return std::nullopt;
+  return false;
 }
 
 Result<PreparedWrite> prepare_in_background(const WriteInput& input, PlanLimits limits) {
   limits.is_on_loop = false;
-  ASSIGN_OR_RETURN(std::optional<PreparedWrite> write, prepare_write(input, limits));
+  PreparedWrite write;
+  RETURN_IF_ERROR(prepare_write(input, limits, write));
   std::size_t payload_bytes = 0;
-  for (const Mutation& mutation : write->plan.mutations)
-    payload_bytes += get_encoded_size(mutation);
+  for (const Mutation& mutation : write.plan.mutations) payload_bytes += get_encoded_size(mutation);
   if (payload_bytes > limits.slice_bytes) {
-    write->fragments = encode_fragments(write->plan.mutations, limits.slice_bytes);
+    write.fragments = encode_fragments(write.plan.mutations, limits.slice_bytes);
   }
-  return *std::move(write);
+  return write;
 }
 
 Error describe_duplicate_id(const Schema& schema, document::DocumentView document) {
@@ -113,7 +110,7 @@ Error describe_duplicate_id(const Schema& schema, document::DocumentView documen
 
 Status check_absent(WriteBatch& write_batch, const Schema& schema, std::string_view key,
                     const storage::Value& document) {
-  ASSIGN_OR_RETURN(const storage::Value existing, write_batch.read(schema.make_document_key(key)));
+  ASSIGN_OR_RETURN(const storage::Value existing, write_batch.read(schema.make_lookup_key(key)));
   if (existing) return describe_duplicate_id(schema, document::DocumentView(*document));
   return {};
 }
@@ -182,7 +179,7 @@ class DeferredWrite final : public WriteBatch::Preparation {
     if (!is_current) return std::nullopt;
     count_write(state_.statistics, attempt_->input, write);
     if (attempt_->fragments) {
-      attempt_->fragments->stage_mutations(write_batch, std::move(write.plan.mutations));
+      attempt_->fragments->stage_mutations(write_batch, write.plan.mutations);
     } else {
       for (Mutation& mutation : write.plan.mutations)
         write_batch.stage_mutation(std::move(mutation));
@@ -290,7 +287,7 @@ class DeferredWrite final : public WriteBatch::Preparation {
 
 Result<StatementResult> stage_prepared(DocumentWriter::State& state, WriteBatch& write_batch,
                                        const Collection& collection, const WriteInput& input,
-                                       PreparedWrite write) {
+                                       PreparedWrite& write) {
   RETURN_IF_ERROR(accept_write(write_batch, collection, input, write));
   count_write(state.statistics, input, write);
   for (Mutation& mutation : write.plan.mutations) write_batch.stage_mutation(std::move(mutation));
@@ -298,7 +295,7 @@ Result<StatementResult> stage_prepared(DocumentWriter::State& state, WriteBatch&
 }
 
 Result<StatementResult> stage_write(DocumentWriter::State& state, WriteBatch& write_batch,
-                                    const Collection& collection, WriteInput input) {
+                                    const Collection& collection, WriteInput&& input) {
   LogContext& context = write_batch.get_context();
   const std::string_view key = input.change.key;
   if (input.statement && input.statement->may_need_timestamp()) {
@@ -320,8 +317,9 @@ Result<StatementResult> stage_write(DocumentWriter::State& state, WriteBatch& wr
     }
   } else if (deferred != nullptr || state.key_locks.empty() ||
              !state.key_locks.is_locked(input.schema->make_document_key(key))) {
-    ASSIGN_OR_RETURN(std::optional<PreparedWrite> write, prepare_on_loop(input, context.options));
-    if (write) return stage_prepared(state, write_batch, collection, input, *std::move(write));
+    PreparedWrite write;
+    ASSIGN_OR_RETURN(const bool is_prepared, prepare_on_loop(context, input, write));
+    if (is_prepared) return stage_prepared(state, write_batch, collection, input, write);
   }
   if (deferred != nullptr) {
     deferred->begin_attempt(collection, std::move(input));
@@ -361,7 +359,7 @@ Result<StatementResult> DocumentWriter::stage_statement(
   change.is_recently_written =
       change.old_document && statement->get_statement().kind() == messages::STATEMENT_KIND_UPDATE &&
       write_batch.get_context().store.is_in_active_memtable(
-          collection.schema->make_document_key(key));
+          collection.schema->make_lookup_key(key));
   return stage_write(state_, write_batch, collection,
                      {collection.schema, std::move(change), std::move(statement)});
 }

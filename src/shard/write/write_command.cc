@@ -20,7 +20,7 @@ MonotonicTime WriteCommand::get_search_end_time() const {
   return deadline - std::min(max_margin, (deadline - context_.runtime.get_monotonic_time()) / 10);
 }
 
-Result<bool> WriteCommand::run_session_step(const Collection& collection, Step step) {
+Result<bool> WriteCommand::run_session_step(const Collection& collection, StepFunction step) {
   RETURN_IF_ERROR(write_batch_.check_primary());
   ASSIGN_OR_RETURN(WriteSession session,
                    WriteSession::open(write_batch_, collection, identity_, inherited_mark_));
@@ -54,54 +54,106 @@ std::uint64_t WriteCommand::select_shard_version(const KeyAccess& access) const 
   return is_adopted ? collection->record.shard_version() : header_.shard_version();
 }
 
-Task<Status> WriteCommand::run_step(const KeyAccess& access, Step step, bool is_repeating) {
-  while (true) {
+const messages::RequestHeader& WriteCommand::select_header(
+    const KeyAccess& access, std::optional<messages::RequestHeader>& adopted) const {
+  const std::uint64_t shard_version = select_shard_version(access);
+  if (shard_version == header_.shard_version()) return header_;
+  adopted.emplace(header_).set_shard_version(shard_version);
+  return *adopted;
+}
+
+bool WriteCommand::lacks_capacity(const KeyAccess& access) const {
+  // A preemption alone can make one small write bulk work, which must not wait for a write-back.
+  const bool is_small = access.keys.size() == 1 && !write_batch_.has_appended() &&
+                        write_batch_.get_preparation() == nullptr;
+  return is_small ? !context_.replica.has_capacity() : write_batch_.lacks_capacity();
+}
+
+void WriteCommand::request_keys(const Schema& schema, const KeyAccess& access) {
+  write_batch_.request_key(make_high_water_mark_key(schema.incarnation, identity_.session()));
+  for (const std::string_view key : access.keys) {
+    std::string document_key = schema.make_document_key(key);
+    if (!context_.store.is_large(document_key)) write_batch_.request_key(std::move(document_key));
+  }
+}
+
+// What has been awaited is not checked again, so a step cannot starve.
+Result<WriteCommand::Blocker> WriteCommand::try_step(const KeyAccess& access, StepFunction step,
+                                                     bool is_repeating, Blocker awaited) {
+  Runtime& runtime = context_.runtime;
+  if (awaited == Blocker::none) {
     if (!is_repeating) record_progress();
-    co_await yield_if_needed(context_.runtime);
-    CO_RETURN_IF_ERROR(write_batch_.check_primary());
-    // A preemption alone can make one small write bulk work, which must not wait for a write-back.
-    const bool is_small = access.keys.size() == 1 && !write_batch_.has_appended() &&
-                          write_batch_.get_preparation() == nullptr;
-    if (is_small ? !context_.replica.has_capacity() : write_batch_.lacks_capacity())
+    if (should_yield(runtime) || runtime.should_force_slow_path()) return Blocker::quantum;
+  }
+  if (awaited < Blocker::capacity) {
+    RETURN_IF_ERROR(write_batch_.check_primary());
+    if (lacks_capacity(access)) return Blocker::capacity;
+  }
+  std::optional<messages::RequestHeader> adopted_header;
+  const Collection* collection =
+      context_.ownership_check.try_admit_request(select_header(access, adopted_header), access);
+  if (collection == nullptr) return Blocker::admission;
+  key_version_ = collection->schema->key_version;
+  Result<bool> has_run = run_session_step(*collection, step);
+  if (has_run.ok() && !*has_run) return Blocker::inherited_mark;
+  if (write_batch_.has_missing()) {
+    // One disk job loads all keys that the step is likely to read.
+    if (write_batch_.has_missing_key()) request_keys(*collection->schema, access);
+    return Blocker::data;
+  }
+  write_batch_.release_loaded();
+  RETURN_IF_ERROR(std::move(has_run));
+  return Blocker::none;
+}
+
+Task<Result<bool>> WriteCommand::wait_for_admission(const KeyAccess& access) {
+  OwnershipCheck& check = context_.ownership_check;
+  std::optional<messages::RequestHeader> adopted_header;
+  const messages::RequestHeader& header = select_header(access, adopted_header);
+  Result<const Collection*> admitted =
+      co_await check.wait_for_admission(header, access, check.get_deadline(header_));
+  if (admitted.ok()) co_return true;
+  // The version can rise while the step waits behind a fence.
+  if (admitted.error().code == ErrorCode::stale_routing &&
+      select_shard_version(access) > header.shard_version()) {
+    co_return false;
+  }
+  co_return std::move(admitted).error();
+}
+
+Task<Status> WriteCommand::repeat_step(const KeyAccess& access, StepFunction step,
+                                       bool is_repeating, Blocker blocker) {
+  while (blocker != Blocker::none) {
+    // With Blocker::none, try_step starts from its beginning.
+    Blocker awaited = Blocker::none;
+    if (blocker == Blocker::quantum) {
+      co_await TurnAwaiter<&Scheduler::wake_last>(context_.runtime.get_scheduler());
+      awaited = blocker;
+    } else if (blocker == Blocker::capacity) {
       CO_RETURN_IF_ERROR(co_await write_batch_.wait_for_capacity());
-    const std::uint64_t shard_version = select_shard_version(access);
-    std::optional<messages::RequestHeader> adopted_header;
-    if (shard_version != header_.shard_version())
-      adopted_header.emplace(header_).set_shard_version(shard_version);
-    Result<const Collection*> admitted = co_await context_.ownership_check.admit_request(
-        adopted_header ? *adopted_header : header_, access,
-        context_.ownership_check.get_deadline(header_));
-    // The version can rise while the step waits behind a fence.
-    if (!admitted.ok() && admitted.error().code == ErrorCode::stale_routing &&
-        select_shard_version(access) > shard_version) {
-      continue;
-    }
-    CO_ASSIGN_OR_RETURN(const Collection* collection, std::move(admitted));
-    key_version_ = collection->schema->key_version;
-    Result<bool> has_run = run_session_step(*collection, step);
-    if (has_run.ok() && !*has_run) {
+      awaited = blocker;
+    } else if (blocker == Blocker::admission) {
+      CO_ASSIGN_OR_RETURN(const bool is_admitted, co_await wait_for_admission(access));
+      if (is_admitted) awaited = blocker;
+    } else if (blocker == Blocker::inherited_mark) {
+      const IncarnationId incarnation{header_.incarnation()};
       CO_ASSIGN_OR_RETURN(inherited_mark_,
                           co_await context_.mark_inheritance.read_mark(
-                              collection->schema, identity_.session(), get_deadline()));
+                              context_.catalog.find_latest_collection(incarnation)->schema,
+                              identity_.session(), get_deadline()));
       has_read_inherited_mark_ = true;
-      continue;
+    } else {
+      CO_RETURN_IF_ERROR(co_await write_batch_.load_missing());
     }
-    if (!write_batch_.has_missing()) {
-      write_batch_.release_loaded();
-      co_return has_run.ok() ? Status() : Status(std::move(has_run).error());
-    }
-    // One disk job loads all keys that the step is likely to read.
-    if (write_batch_.has_missing_key()) {
-      write_batch_.request_key(
-          make_high_water_mark_key(collection->schema->incarnation, identity_.session()));
-      for (const std::string_view key : access.keys) {
-        std::string document_key = collection->schema->make_document_key(key);
-        if (!context_.store.is_large(document_key))
-          write_batch_.request_key(std::move(document_key));
-      }
-    }
-    CO_RETURN_IF_ERROR(co_await write_batch_.load_missing());
+    CO_ASSIGN_OR_RETURN(blocker, try_step(access, step, is_repeating, awaited));
   }
+  co_return Status();
+}
+
+Step<Status> WriteCommand::run_step(const KeyAccess& access, StepFunction step, bool is_repeating) {
+  ASSIGN_OR_RETURN(const Blocker blocker, try_step(access, step, is_repeating, Blocker::none));
+  if (blocker == Blocker::none) return Status();
+  return repeat_step(access, step, is_repeating, blocker);
 }
 
 }  // namespace waybill::shard

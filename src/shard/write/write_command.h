@@ -13,7 +13,7 @@ namespace waybill::shard {
 // One request of a router's write command, on the primary.
 class WriteCommand {
  public:
-  using Step = absl::FunctionRef<Status(const Collection&, WriteSession&)>;
+  using StepFunction = absl::FunctionRef<Status(const Collection&, WriteSession&)>;
 
   // The messages must outlive this object.
   WriteCommand(WriteContext& context, const messages::RequestHeader& header,
@@ -34,7 +34,8 @@ class WriteCommand {
   // staged, with no suspension between them. Repeats all of it after each WriteBatch::load_missing.
   // Each step after the first counts as progress, which restarts the request's timeout, unless it
   // `is_repeating` work that concurrent writes can invalidate any number of times.
-  Task<Status> run_step(const KeyAccess& access, Step step, bool is_repeating = false);
+  // `access` and the function that `step` refers to must outlive the result.
+  Step<Status> run_step(const KeyAccess& access, StepFunction step, bool is_repeating = false);
 
   // Once a step has run, later ones then accept a higher shard version if the shard still owns
   // their keys. Work that began again after each move of any range might never end. Such a step
@@ -47,11 +48,29 @@ class WriteCommand {
   }
 
   // Suspends until all that the steps wrote or observed is committed.
-  Task<Status> wait_for_commit() { return write_batch_.wait_for_commit(get_deadline()); }
+  replication::PrimaryWait wait_for_commit() {
+    return write_batch_.wait_for_commit(get_deadline());
+  }
 
  private:
+  // What a step has to wait for, in the order in which try_step finds out.
+  enum class Blocker : std::uint8_t { none, quantum, capacity, admission, inherited_mark, data };
+
+  // Runs the step unless something blocks it. `awaited` is what the caller has just waited for.
+  Result<Blocker> try_step(const KeyAccess& access, StepFunction step, bool is_repeating,
+                           Blocker awaited);
+  Task<Status> repeat_step(const KeyAccess& access, StepFunction step, bool is_repeating,
+                           Blocker blocker);
+  bool lacks_capacity(const KeyAccess& access) const;
+  // Returns the request's header, or `adopted` as a copy of it with select_shard_version.
+  const messages::RequestHeader& select_header(
+      const KeyAccess& access, std::optional<messages::RequestHeader>& adopted) const;
+  // Returns false if the shard's version has risen meanwhile, and the step may adopt it.
+  Task<Result<bool>> wait_for_admission(const KeyAccess& access);
+  // Adds the keys that the step is likely to read to the next WriteBatch::load_missing.
+  void request_keys(const Schema& schema, const KeyAccess& access);
   // Returns false, without running `step`, if it needs the session's inherited mark.
-  Result<bool> run_session_step(const Collection& collection, Step step);
+  Result<bool> run_session_step(const Collection& collection, StepFunction step);
 
   void record_progress();
   // Returns the shard's version if a step may run under it in place of the request's, and otherwise

@@ -1,4 +1,5 @@
 #include "messages/write_error.h"
+#include "shard/execution/request_gate.h"
 #include "shard/read/sole_document.h"
 #include "shard/statistics/statistics.h"
 #include "shard/write/document_writer.h"
@@ -49,67 +50,102 @@ Status check_hint(const Collection& collection, std::string_view hint) {
   return {};
 }
 
+// Takes the bytes of a field of a reused request, whose capacity may be that of a larger value.
+storage::Value take_value(std::string& field) {
+  if (field.capacity() - field.size() <= field.size() / 8)
+    return storage::make_value(std::exchange(field, {}));
+  storage::Value value = storage::make_value(field);
+  field.clear();
+  return value;
+}
+
 // Executes the statements of one request, in order, in as few log entries as their sizes allow.
 class StatementBatch {
  public:
-  StatementBatch(WriteContext& context, messages::WriteRequest& request)
+  StatementBatch(WriteContext& context, WriteCall& call)
       : context_(context),
-        shared_request_(std::make_shared<messages::WriteRequest>(std::move(request))),
-        request_(*shared_request_),
+        call_(call),
+        request_(call.get_request()),
+        reply_(call.get_reply().message),
         command_(context, request_.header(), request_.identity(), request_.let_variables()),
-        write_batch_(command_.get_write_batch()) {}
+        write_batch_(command_.get_write_batch()) {
+    if (request_.statements_size() == 1 && !get_statement().key().empty()) {
+      prevent_demotion(context_.runtime);
+    }
+    if (!get_statement().is_multi()) command_.allow_moves_of_other_keys();
+    const MonotonicTime now = get_recent_time();
+    reply_time_ = now + (get_request_deadline(context_.runtime) - now) / 2;
+  }
   StatementBatch(const StatementBatch&) = delete;
   StatementBatch& operator=(const StatementBatch&) = delete;
   ~StatementBatch() { release_statement(context_, compiled_); }
 
-  Task<Result<rpc::SharedReply<messages::WriteReply>>> execute() {
-    if (request_.statements_size() == 1 && !get_statement().key().empty()) {
-      prevent_demotion(context_.runtime);
-    }
-    Status status = validate_request(request_);
-    if (status.ok() && !get_statement().is_multi()) command_.allow_moves_of_other_keys();
-    // A reply that precedes the deadline shows the router progress, and it sends the rest again.
-    const MonotonicTime start_time = context_.runtime.get_monotonic_time();
-    const MonotonicTime reply_time =
-        start_time + (get_request_deadline(context_.runtime) - start_time) / 2;
-    while (status.ok() && !is_finished()) {
-      if (!reply_.results().empty() && context_.runtime.get_monotonic_time() >= reply_time) break;
-      if (get_statement().is_multi()) {
-        status = co_await execute_multi();
-      } else if (needs_search(reply_.results_size())) {
-        status = co_await execute_search();
-      } else {
-        status = co_await execute_slice(reply_time);
-      }
-    }
+  bool should_continue() const {
+    return reply_.results().empty() ||
+           (!is_finished() && context_.runtime.get_monotonic_time() < reply_time_);
+  }
+
+  // Executes at least one statement, unless it fails.
+  Step<Status> execute_next() {
+    if (get_statement().is_multi()) return execute_multi();
+    if (needs_search(reply_.results_size())) return execute_search();
+    select_slice();
+    return command_.run_step(slice_.access, slice_);
+  }
+
+  // `status` is that of the last execute_next. A failure after the first result only ends the
+  // reply.
+  replication::PrimaryWait wait_for_commit(Status status) {
     if (reply_.results().empty()) {
       status.error().outcome_unknown |= write_batch_.has_appended();
-      co_return std::move(status).error();
+      return status;
     }
-    rpc::SharedReply<messages::WriteReply> reply = take_reply();
-    status = co_await command_.wait_for_commit();
-    if (!status.ok()) {
+    has_results_ = true;
+    share_large_result();
+    return command_.wait_for_commit();
+  }
+
+  // `status` is that of wait_for_commit.
+  Status finish_reply(Status status) {
+    if (status.ok()) {
+      reply_.set_operation_time(to_underlying(write_batch_.get_operation_time()));
+    } else if (has_results_) {
       // Also if this request appended nothing: it may have found the record of an earlier one.
       status.error().outcome_unknown = true;
-      co_return std::move(status).error();
     }
-    reply.message.set_operation_time(to_underlying(write_batch_.get_operation_time()));
-    co_return std::move(reply);
+    return status;
   }
 
  private:
+  // Consecutive statements that need no search, and the step that executes them.
+  struct Slice {
+    Status operator()(const Collection& collection, WriteSession& session) const {
+      return batch.execute_slice(collection, session);
+    }
+
+    StatementBatch& batch;
+    KeyAccess access{.is_write = true};
+    // Of the statements without a key.
+    std::vector<KeyInterval> intervals;
+    std::size_t next_interval = 0;
+    int end_position = 0;
+  };
+
+  MonotonicTime get_recent_time() const {
+    return context_.runtime.get_scheduler().get_recent_time();
+  }
+
   // A large document counts toward the result budget from here until it is sent. Only
   // findAndModify returns one, and it has one statement.
-  rpc::SharedReply<messages::WriteReply> take_reply() {
-    rpc::SharedReply<messages::WriteReply> reply{std::move(reply_)};
-    const StatementResult& last = *reply.message.results().rbegin();
-    if (last.document().size() <= context_.options.slice_bytes) return reply;
-    reply.add_field(messages::WriteReply::kResultsFieldNumber)
+  void share_large_result() {
+    const StatementResult& last = *reply_.results().rbegin();
+    if (last.document().size() <= context_.options.slice_bytes) return;
+    call_.get_reply()
+        .add_field(messages::WriteReply::kResultsFieldNumber)
         .parts.push_back(
             context_.document_writer.track_result(storage::make_value(last.SerializeAsString())));
     // RemoveLast would keep the memory.
-    reply.message.mutable_results()->DeleteSubrange(reply.message.results_size() - 1, 1);
-    return reply;
+    reply_.mutable_results()->DeleteSubrange(reply_.results_size() - 1, 1);
   }
 
   const Statement& get_statement() const { return request_.statements(reply_.results_size()); }
@@ -119,7 +155,7 @@ class StatementBatch {
         compiled_->get_input() != input) {
       release_statement(context_, compiled_);
       compiled_ = std::make_shared<CompiledStatement>(
-          std::shared_ptr<const Statement>(shared_request_, &get_statement()),
+          std::shared_ptr<const Statement>(call_.share_request(), &get_statement()),
           command_.get_query_context(), command_.compute_filter_seed(), input);
     }
     return compiled_;
@@ -149,11 +185,10 @@ class StatementBatch {
     co_return Status();
   }
 
-  // Executes consecutive statements that need no search. Only the first may begin after
-  // `reply_time`: statements that fail after long background work fill no slice.
-  Task<Status> execute_slice(MonotonicTime reply_time) {
-    KeyAccess access{.is_write = true};
-    std::vector<KeyInterval> intervals;
+  void select_slice() {
+    slice_.access.keys.clear();
+    slice_.intervals.clear();
+    slice_.next_interval = 0;
     const int first = reply_.results_size();
     int end = first;
     for (; end < request_.statements_size() && !needs_search(end) &&
@@ -161,33 +196,35 @@ class StatementBatch {
          ++end) {
       const Statement& statement = request_.statements(end);
       if (statement.key().empty()) {
-        intervals.push_back(decode_interval(statement.intervals(0)));
+        slice_.intervals.push_back(decode_interval(statement.intervals(0)));
       } else {
-        access.keys.push_back(statement.key());
+        slice_.access.keys.push_back(statement.key());
       }
     }
-    access.intervals = intervals;
-    auto next_interval = intervals.begin();
-    const auto step = [&](const Collection& collection, WriteSession& session) -> Status {
-      while (true) {
-        if (get_statement().key().empty()) {
-          RETURN_IF_ERROR(execute_lookup(collection, session, *next_interval));
-          ++next_interval;
-        } else {
-          RETURN_IF_ERROR(execute_keyed(collection, session));
-        }
-        write_batch_.finish_change();
-        const int position = reply_.results_size();
-        if (position == end || position == search_position_ || is_finished() ||
-            write_batch_.is_slice_full() ||
-            context_.runtime.get_scheduler().get_recent_time() >= reply_time) {
-          return {};
-        }
-        // The end of the step releases the document.
-        if (std::exchange(has_large_document_, false)) return {};
+    slice_.access.intervals = slice_.intervals;
+    slice_.end_position = end;
+  }
+
+  // Only the first statement may begin after reply_time_: statements that fail after long
+  // background work fill no slice.
+  Status execute_slice(const Collection& collection, WriteSession& session) {
+    while (true) {
+      if (get_statement().key().empty()) {
+        RETURN_IF_ERROR(
+            execute_lookup(collection, session, slice_.intervals[slice_.next_interval]));
+        ++slice_.next_interval;
+      } else {
+        RETURN_IF_ERROR(execute_keyed(collection, session));
       }
-    };
-    co_return co_await command_.run_step(access, step);
+      write_batch_.finish_change();
+      const int position = reply_.results_size();
+      if (position == slice_.end_position || position == search_position_ || is_finished() ||
+          write_batch_.is_slice_full() || get_recent_time() >= reply_time_) {
+        return {};
+      }
+      // The end of the step releases the document.
+      if (std::exchange(has_large_document_, false)) return {};
+    }
   }
 
   // Executes a statement by shard key, or else sets search_position_.
@@ -241,9 +278,8 @@ class StatementBatch {
     StatementResult result;
     if (statement.kind() == messages::STATEMENT_KIND_INSERT) {
       // The request keeps no copy, so a repeated step uses the document that the first one took.
-      if (!statement.document().empty()) {
-        inserted_document_ = storage::make_value(std::exchange(*statement.mutable_document(), {}));
-      }
+      if (!statement.document().empty())
+        inserted_document_ = take_value(*statement.mutable_document());
       RETURN_IF_ERROR(context_.document_writer.stage_insert(write_batch_, collection, key,
                                                             inserted_document_,
                                                             {.is_restore = request_.is_restore()}));
@@ -255,7 +291,7 @@ class StatementBatch {
     } else {
       RETURN_IF_ERROR(check_hint(collection, statement.hint()));
       ASSIGN_OR_RETURN(storage::Value document,
-                       write_batch_.read(collection.schema->make_document_key(key)));
+                       write_batch_.read(collection.schema->make_lookup_key(key)));
       has_large_document_ = document && document->size() > context_.options.slice_bytes;
       Result<StatementResult> outcome = context_.document_writer.stage_statement(
           write_batch_, collection, get_compiled_statement(Input::candidate), key,
@@ -330,12 +366,15 @@ class StatementBatch {
   }
 
   WriteContext& context_;
-  // Shared with background jobs.
-  std::shared_ptr<messages::WriteRequest> shared_request_;
+  WriteCall& call_;
   messages::WriteRequest& request_;
+  messages::WriteReply& reply_;
   WriteCommand command_;
   WriteBatch& write_batch_;
-  messages::WriteReply reply_;
+  // A reply that precedes the deadline shows the router progress, and it sends the rest again.
+  MonotonicTime reply_time_;
+  Slice slice_{*this};
+  bool has_results_ = false;
   messages::ErrorSizeLimit error_size_limit_;
   storage::Value inserted_document_;
   bool has_large_document_ = false;
@@ -346,10 +385,14 @@ class StatementBatch {
 
 }  // namespace
 
-Task<Result<rpc::SharedReply<messages::WriteReply>>> write_documents(
-    WriteContext& context, messages::WriteRequest& request) {
-  StatementBatch batch(context, request);
-  co_return co_await batch.execute();
+rpc::CallTask write_documents(WriteCall& call, WriteContext& context) {
+  RequestGate::Permit permit;
+  CO_RETURN_IF_ERROR(co_await context.request_gate.admit_request(call.get_request(), permit));
+  CO_RETURN_IF_ERROR(validate_request(call.get_request()));
+  StatementBatch batch(context, call);
+  Status status;
+  while (status.ok() && batch.should_continue()) status = co_await batch.execute_next();
+  co_return batch.finish_reply(co_await batch.wait_for_commit(std::move(status)));
 }
 
 }  // namespace waybill::shard

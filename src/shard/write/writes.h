@@ -14,9 +14,11 @@ class ConflictQueues;
 class DocumentWriter;
 class MarkInheritance;
 class OwnershipCheck;
+class RequestGate;
 class Statistics;
 
 struct WriteContext : LogContext {
+  RequestGate& request_gate;
   OwnershipCheck& ownership_check;
   Statistics& statistics;
   DocumentWriter& document_writer;
@@ -25,9 +27,10 @@ struct WriteContext : LogContext {
   rpc::Server& server;
 };
 
-// These take the content of `request`.
-Task<Result<rpc::SharedReply<messages::WriteReply>>> write_documents(
-    WriteContext& context, messages::WriteRequest& request);
+// Unlike the other handlers, it passes the RequestGate itself.
+using WriteCall = rpc::TypedCall<messages::WriteRequest, messages::WriteReply>;
+rpc::CallTask write_documents(WriteCall& call, WriteContext& context);
+// Takes the content of `request`.
 Task<Result<messages::LocateReply>> locate_document(WriteContext& context,
                                                     messages::LocateRequest& request);
 

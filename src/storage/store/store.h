@@ -135,8 +135,8 @@ class Store {
   }
   // For a value that outlives its Pin or its scan. See LoadBudget::track_value.
   Value track_value(Value value) {
-    return value->size() > options_.value_chunk_bytes ? load_budget_.track_value(std::move(value))
-                                                      : value;
+    if (value->size() <= options_.value_chunk_bytes) return value;
+    return load_budget_.track_value(std::move(value));
   }
   // Takes `byte_count` from the value cache for other memory, until the result is destroyed.
   [[nodiscard]] auto charge_memory(std::uint64_t byte_count) {

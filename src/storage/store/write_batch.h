@@ -1,12 +1,14 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <cstdint>
 #include <memory>
 #include <string>
 #include <utility>
 #include <variant>
-#include <vector>
 
+#include "storage/inline_key.h"
 #include "storage/store/sorted_run.h"
 #include "storage/types.h"
 
@@ -16,21 +18,23 @@ namespace waybill::storage {
 class WriteBatch {
  public:
   struct KeyMutation {
-    std::string key;
+    InlineKey key;
     // Null removes the key.
     Value value;
     CachePolicy cache_policy = CachePolicy::keep;
   };
   using Mutation = std::variant<KeyMutation, KeyRange, std::shared_ptr<const SortedRun>>;
+  // Most log entries change a document and a session's mark.
+  using Mutations = absl::InlinedVector<Mutation, 2>;
 
   // A null `value` removes the key.
-  void put(std::string key, Value value, CachePolicy policy = CachePolicy::keep) {
-    mutations_.emplace_back(KeyMutation{std::move(key), std::move(value), policy});
+  void put(std::string_view key, Value value, CachePolicy policy = CachePolicy::keep) {
+    mutations_.emplace_back(KeyMutation{InlineKey(key), std::move(value), policy});
   }
-  void put(std::string key, std::string value, CachePolicy policy = CachePolicy::keep) {
-    put(std::move(key), make_value(std::move(value)), policy);
+  void put(std::string_view key, std::string value, CachePolicy policy = CachePolicy::keep) {
+    put(key, make_value(std::move(value)), policy);
   }
-  void remove(std::string key) { put(std::move(key), Value(), CachePolicy::bypass); }
+  void remove(std::string_view key) { put(key, Value(), CachePolicy::bypass); }
   // Costs the same for any number of keys, but slows later scans slightly until compaction, so it
   // is not for every request. Requires a non-empty range.end.
   void remove_range(KeyRange range) { mutations_.emplace_back(std::move(range)); }
@@ -47,10 +51,10 @@ class WriteBatch {
   bool is_standby() const { return is_standby_; }
 
   bool is_empty() const { return mutations_.empty(); }
-  std::vector<Mutation>& get_mutations() { return mutations_; }
+  Mutations& get_mutations() { return mutations_; }
 
  private:
-  std::vector<Mutation> mutations_;
+  Mutations mutations_;
   bool is_standby_ = false;
 };
 

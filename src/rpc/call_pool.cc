@@ -1,0 +1,54 @@
+#include "rpc/call_pool.h"
+
+namespace waybill::rpc {
+namespace {
+
+// More than the requests that a saturated primary has in progress.
+constexpr std::size_t max_idle_call_count = 1024;
+
+// True if no background job has the request, and all that such jobs did precedes the return.
+bool owns_request(const Call& call) {
+  if (call.request_message.use_count() > 1) return false;
+  // use_count is a relaxed load, and the destructor of a copy synchronizes with those of the jobs.
+  std::ignore = std::shared_ptr(call.request_message);
+  return true;
+}
+
+}  // namespace
+
+void* Call::reserve_frame(std::size_t byte_count) {
+  CHECK(!coroutine, "call_id={} already has a coroutine", call_id);
+  if (byte_count > frame_bytes_) {
+    frame_ = std::make_unique_for_overwrite<std::byte[]>(byte_count);
+    frame_bytes_ = byte_count;
+  }
+  return frame_.get();
+}
+
+void CallTask::promise_type::finish_call() {
+  Call& call = call_;
+  Status status = std::move(status_);
+  call.destroy_coroutine();
+  call.owner->finish_call(call, std::move(status));
+}
+
+Call& CallPool::acquire_call() {
+  if (idle_calls_.empty()) idle_calls_.push_back(handler_.create_call());
+  Call& call = *idle_calls_.back().release();
+  idle_calls_.pop_back();
+  call.pool = this;
+  return call;
+}
+
+void CallPool::release_call(Call& call) {
+  std::unique_ptr<Call> released(&call);
+  call.unlink();
+  call.destroy_coroutine();
+  call.large_request_charge.reset();
+  std::vector<std::unique_ptr<Call>>& idle_calls = call.pool->idle_calls_;
+  if (!call.is_reusable || idle_calls.size() == max_idle_call_count || !owns_request(call)) return;
+  call.clear_messages();
+  idle_calls.push_back(std::move(released));
+}
+
+}  // namespace waybill::rpc

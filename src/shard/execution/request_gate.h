@@ -1,0 +1,56 @@
+#pragma once
+
+#include <optional>
+
+#include "base/scoped_count.h"
+#include "runtime/step.h"
+#include "shard/execution/time_check.h"
+#include "shard/state/contexts.h"
+
+namespace waybill::shard {
+
+class CatalogConfirmation;
+
+// The checks that precede each read and write of a router, whatever its keys: that the shard is
+// neither retired nor overloaded, that its catalog is confirmed, and that the times which the
+// request uses are.
+class RequestGate {
+ public:
+  // While it has a value, the request counts toward Options::max_concurrent_requests.
+  using Permit = std::optional<ScopedCount>;
+
+  RequestGate(Runtime& runtime, LogContext& context, const CatalogConfirmation& confirmation);
+
+  // `request` is one of those that find_time_uses accepts.
+  template <typename Request>
+  Step<Status> admit_request(const Request& request, Permit& permit) {
+    RETURN_IF_ERROR(acquire_permit(permit));
+    if (must_wait_for_catalog()) return admit_after_confirmation(request);
+    return check_time(request);
+  }
+
+ private:
+  Status acquire_permit(Permit& permit);
+  bool must_wait_for_catalog() const;
+  Task<Status> wait_for_catalog() const;
+
+  template <typename Request>
+  Task<Status> admit_after_confirmation(const Request& request) {
+    CO_RETURN_IF_ERROR(co_await wait_for_catalog());
+    co_return co_await check_time(request);
+  }
+
+  template <typename Request>
+  Step<Status> check_time(const Request& request) {
+    Runtime& runtime = context_.runtime;
+    if (!may_use_time(request) || is_time_agreed(runtime, request.header())) return Status();
+    return confirm_time(runtime, request.header(), find_time_uses(request));
+  }
+
+  LogContext& context_;
+  const CatalogConfirmation& confirmation_;
+  std::size_t request_count_ = 0;
+  Counter& overload_refusals_;
+};
+
+}  // namespace waybill::shard
