@@ -1,8 +1,9 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <memory>
 #include <string>
-#include <vector>
 
 #include "base/result.h"
 #include "document/shard_key_pattern.h"
@@ -22,15 +23,25 @@ struct UpdateStatement {
   bool is_upsert = false;
 };
 
-// What the bytes of an updated document do not show. Each member holds ascending offsets of values'
+// What the bytes of an updated document do not show. Each List holds ascending offsets of values'
 // payloads in the old document.
 struct UpdateOffsets {
+  using List = absl::InlinedVector<std::size_t, 2>;
+
   // The subdocuments and arrays that an operator such as $set assigned as a whole.
-  std::vector<std::size_t> assigned;
+  List assigned;
   // The arrays that $push or a `$[]` path rewrote.
-  std::vector<std::size_t> rewritten;
+  List rewritten;
   // The values that, as in MongoDB, count as modified even if their bytes are the same.
-  std::vector<std::size_t> modified;
+  List modified;
+
+  // Consecutive top-level fields of the old document that no operator names. A comparison of the
+  // documents need not parse them.
+  struct Run {
+    std::size_t offset;
+    std::size_t size;
+  };
+  absl::InlinedVector<Run, 3> copied_runs;
 };
 
 // The inputs and outputs of one application of an update, beside the documents.

@@ -291,6 +291,16 @@ class UpdateExecutor {
     return creates_value ? write_value(node, {}, false) : Status();
   }
 
+  // `run` holds consecutive fields of `document`.
+  void copy_fields(DocumentView document, std::string_view run) {
+    if (run.empty()) return;
+    output_.append_element_bytes(run);
+    const char* begin = input_.document.bytes().data();
+    if (document.bytes().data() != begin) return;
+    input_.offsets->copied_runs.push_back(
+        {static_cast<std::size_t>(run.data() - begin), run.size()});
+  }
+
   Status write_fields(const UpdateNode& node, DocumentView document) {
     const std::size_t child_count = node.children.size();
     absl::InlinedVector<bool, 32> is_written(child_count, false);
@@ -305,7 +315,7 @@ class UpdateExecutor {
       if (position == child_count || std::exchange(is_written[position], true)) continue;
       --unwritten_count;
       const auto run_size = static_cast<std::size_t>(field->get_bytes().data() - pending.data());
-      output_.append_element_bytes(pending.substr(0, run_size));
+      copy_fields(document, pending.substr(0, run_size));
       pending.remove_prefix(run_size + field->get_bytes().size());
       if (position > failed_position) continue;
       if (Status status = write_value(node.children[position], field->value, false); !status.ok()) {
@@ -313,7 +323,7 @@ class UpdateExecutor {
         failed_position = position;
       }
     }
-    output_.append_element_bytes(pending);
+    copy_fields(document, pending);
     for (std::size_t position = 0; position < failed_position; ++position) {
       if (!is_written[position]) RETURN_IF_ERROR(write_absent_field(node.children[position]));
     }

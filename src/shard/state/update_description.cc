@@ -8,7 +8,6 @@ namespace waybill::shard {
 namespace {
 
 using document::DocumentView;
-using document::Field;
 using document::ValueView;
 
 // These bound the time of a comparison and the size of a change record.
@@ -42,6 +41,7 @@ class Comparison {
              const query::UpdateOffsets& offsets)
       : old_begin_(old_document.bytes().data()),
         new_begin_(new_document.bytes().data()),
+        new_end_(new_begin_ + new_document.bytes().size()),
         offsets_(offsets) {}
 
   bool compare_documents(DocumentView old_document, DocumentView new_document) {
@@ -49,17 +49,20 @@ class Comparison {
     auto new_field = new_document.begin();
     std::vector<std::string_view> removed_names;
     // Updates keep the order of the fields that remain, and append the new ones.
-    for (const Field& old_field : old_document) {
-      if (new_field == new_document.end() || new_field->name != old_field.name) {
-        if (!add_change(container, old_field.name, old_field.value, {})) return false;
-        removed_names.push_back(old_field.name);
+    for (auto old_field = old_document.begin(); old_field != old_document.end();) {
+      if (new_field == new_document.end() || new_field->name != old_field->name) {
+        if (!add_change(container, old_field->name, old_field->value, {})) return false;
+        removed_names.push_back(old_field->name);
+        ++old_field;
         continue;
       }
-      if (is_unchanged(old_field.value, new_field->value)) {
-        add_common_span(old_field, *new_field);
-      } else if (!add_change(container, old_field.name, old_field.value, new_field->value)) {
+      if (skip_copied_run(old_field, new_field)) continue;
+      if (is_unchanged(old_field->value, new_field->value)) {
+        add_common_span(old_field->get_bytes(), new_field->get_bytes());
+      } else if (!add_change(container, old_field->name, old_field->value, new_field->value)) {
         return false;
       }
+      ++old_field;
       ++new_field;
     }
     for (; new_field != new_document.end(); ++new_field) {
@@ -72,20 +75,44 @@ class Comparison {
   UpdateDescription take_description() { return {std::move(changes_), std::move(spans_)}; }
 
  private:
+  // Moves both iterators past the next of UpdateOffsets::copied_runs, if they are at its start.
+  bool skip_copied_run(DocumentView::Iterator& old_field, DocumentView::Iterator& new_field) {
+    if (next_run_ == offsets_.copied_runs.size()) return false;
+    const auto [offset, size] = offsets_.copied_runs[next_run_];
+    const std::string_view old_run(old_begin_ + offset, size);
+    if (old_run.data() != old_field->get_bytes().data()) return false;
+    ++next_run_;
+    // With a repeated field name, the new field may be the copy of another one.
+    const std::string_view new_rest(new_field->get_bytes().data(), new_end_);
+    if (!new_rest.starts_with(old_run)) return false;
+    add_common_span(old_run, new_rest.substr(0, size));
+    old_field = DocumentView::Iterator(old_run.data() + size);
+    new_field = DocumentView::Iterator(new_rest.data() + size);
+    return true;
+  }
+
+  // True if an element after the given ones differs between the arrays.
+  bool has_later_change(DocumentView::Iterator old_element,
+                        DocumentView::Iterator new_element) const {
+    while (++old_element != std::default_sentinel && ++new_element != std::default_sentinel) {
+      if (!is_unchanged(old_element->value, new_element->value)) return true;
+    }
+    return false;
+  }
+
   // Describes changed and appended elements by index.
   bool compare_arrays(DocumentView old_array, DocumentView new_array) {
     const Container container{new_array.bytes().size(), totals_};
     const bool is_rewritten = is_listed(offsets_.rewritten, old_array.as_array_value());
-    bool has_changed_element = false;
     auto new_element = new_array.begin();
-    for (const Field& old_element : old_array) {
+    for (auto old_element = old_array.begin(); old_element != old_array.end(); ++old_element) {
       if (new_element == new_array.end()) return false;
-      if (!is_unchanged(old_element.value, new_element->value)) {
-        if (std::exchange(has_changed_element, true) && is_rewritten) return false;
-        if (!add_change(container, new_element->name, old_element.value, new_element->value))
+      if (!is_unchanged(old_element->value, new_element->value)) {
+        if (is_rewritten && has_later_change(old_element, new_element)) return false;
+        if (!add_change(container, new_element->name, old_element->value, new_element->value))
           return false;
-      } else if (old_element.name == new_element->name) {
-        add_common_span(old_element, *new_element);
+      } else if (old_element->name == new_element->name) {
+        add_common_span(old_element->get_bytes(), new_element->get_bytes());
       }
       ++new_element;
     }
@@ -96,10 +123,10 @@ class Comparison {
   }
 
   // A container's header separates its spans from all earlier ones, so those stay unchanged.
-  void add_common_span(const Field& old_field, const Field& new_field) {
-    const CommonSpan span{static_cast<std::size_t>(old_field.get_bytes().data() - old_begin_),
-                          static_cast<std::size_t>(new_field.get_bytes().data() - new_begin_),
-                          new_field.get_bytes().size()};
+  void add_common_span(std::string_view old_bytes, std::string_view new_bytes) {
+    const CommonSpan span{static_cast<std::size_t>(old_bytes.data() - old_begin_),
+                          static_cast<std::size_t>(new_bytes.data() - new_begin_),
+                          new_bytes.size()};
     CommonSpan* last = spans_.empty() ? nullptr : &spans_.back();
     if (last != nullptr && last->predecessor_offset + last->size == span.predecessor_offset &&
         last->successor_offset + last->size == span.successor_offset) {
@@ -113,7 +140,7 @@ class Comparison {
     return static_cast<std::size_t>(old_value.payload().data() - old_begin_);
   }
 
-  bool is_listed(const std::vector<std::size_t>& offsets, ValueView old_value) const {
+  bool is_listed(const query::UpdateOffsets::List& offsets, ValueView old_value) const {
     return std::ranges::binary_search(offsets, get_offset(old_value));
   }
 
@@ -155,8 +182,8 @@ class Comparison {
     const Container value{new_value.payload().size(), totals_};
     path_.append(name).push_back('.');
     if (!compare_containers(old_value, new_value)) {
-      changes_.resize(change_count);
-      spans_.resize(span_count);
+      while (changes_.size() > change_count) changes_.pop_back();
+      while (spans_.size() > span_count) spans_.pop_back();
       changes_.push_back({path_.substr(0, path_.size() - 1), new_value});
       totals_ = value.initial_totals;
       ++totals_.counted_change_count;
@@ -171,7 +198,9 @@ class Comparison {
 
   const char* old_begin_;
   const char* new_begin_;
+  const char* new_end_;
   const query::UpdateOffsets& offsets_;
+  std::size_t next_run_ = 0;
   // Of the container that is being compared, with a trailing dot.
   std::string path_;
   FieldChanges changes_;

@@ -51,6 +51,43 @@ TEST(UpdateDescriptionTest, NamesAtMostOneChangedElementOfARewrittenArray) {
   EXPECT_EQ(get_first_path("{'a': [2, 3]}"), "a");
 }
 
+TEST(UpdateDescriptionTest, CopiedRunsDoNotChangeTheDescription) {
+  const auto pattern = document::ShardKeyPattern::parse(
+      document::DocumentView(document::make_document("{'_id': 1}")));
+  const auto format = [](const std::optional<UpdateDescription>& update) {
+    std::string text;
+    for (const FieldChange& field : update ? update->fields : FieldChanges())
+      text += field.path + " ";
+    for (const CommonSpan& span : update ? update->common_spans : CommonSpans())
+      text += fmt::format("{}+{}>{} ", span.predecessor_offset, span.size, span.successor_offset);
+    return text;
+  };
+  // The builder accepts a repeated name.
+  const std::string old_document =
+      document::Builder()
+          .append_int32("_id", 1)
+          .append_int32("a", 1)
+          .append_int32("a", 2)
+          .append_fields(document::DocumentView(
+              document::make_document("{'b': {'c': 1, 'd': 1}, 'e': 'text', 'f': [1], 'g': 1}")))
+          .finish();
+  const document::DocumentView old_view(old_document);
+  for (const char* json :
+       {"{'$inc': {'b.c': 1, 'g': 1}}", "{'$unset': {'a': 1}}",
+        "{'$unset': {'e': 1}, '$push': {'f': 2}}", "{'$set': {'h': 1, 'a': 1}}"}) {
+    const std::string operators = document::make_document(json);
+    query::UpdateApplication application;
+    const std::string new_document =
+        *query::Update::compile({.update = document::DocumentView(operators)})
+             ->apply(old_view, *pattern, application);
+    const document::DocumentView new_view(new_document);
+    ASSERT_FALSE(application.offsets.copied_runs.empty());
+    const std::string with_runs = format(describe_update(old_view, new_view, &application.offsets));
+    application.offsets.copied_runs.clear();
+    EXPECT_EQ(with_runs, format(describe_update(old_view, new_view, &application.offsets))) << json;
+  }
+}
+
 TEST(UpdateDescriptionTest, NamesManyAppendedElementsOnlyOfALargeArray) {
   const auto make_version = [](int element_count) {
     document::Builder builder;
