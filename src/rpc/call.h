@@ -51,6 +51,9 @@ class Call : public ListHook<> {
     if (coroutine) std::exchange(coroutine, {}).destroy();
   }
 
+  // An I/O thread copies the reply's SharedFields, so the state loop does not read their bytes.
+  bool uses_io_thread = false;
+
   // The rest is for the server.
   CallPool* pool = nullptr;
   Owner* owner = nullptr;

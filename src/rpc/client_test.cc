@@ -153,7 +153,7 @@ TEST_F(RpcTest, PreviewsABatchBeforeItsFirstRequestStarts) {
         preview_counts_at_start.push_back(preview_count);
         return copy_request(call);
       },
-      [&](const ErrorBody& /*request*/) { ++preview_count; });
+      [&](const EchoCall& /*call*/) { ++preview_count; });
   const ErrorBody request;
   std::vector<Task<Result<ErrorBody>>> calls;
   calls.reserve(3);

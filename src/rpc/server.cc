@@ -196,6 +196,7 @@ class Server::Connection final : ServerConnection::Dispatcher,
       return server_.shed_request();
     }
     Call& call = pool->acquire_call();
+    call.uses_io_thread = transport_.is_on_io_thread();
     call.connection_id = id_;
     call.call_id = header.call_id;
     call.work_class = work_class;

@@ -60,7 +60,7 @@ class Server final : Call::Owner {
   template <typename Request, typename Reply, typename Handler>
   void register_call_handler(
       Method<Request, Reply> method, Handler handler,
-      std::type_identity_t<std::function<void(const Request&)>> preview = {}) {
+      std::type_identity_t<std::function<void(const TypedCall<Request, Reply>&)>> preview = {}) {
     using MethodCall = TypedCall<Request, Reply>;
     CallPool::Handler erased{
         .create_call = []() -> std::unique_ptr<Call> { return std::make_unique<MethodCall>(); },
@@ -68,7 +68,7 @@ class Server final : Call::Owner {
                                 Call& call) { return handler(static_cast<MethodCall&>(call)); }};
     if (preview) {
       erased.preview_request = [preview = std::move(preview)](const Call& call) {
-        preview(static_cast<const MethodCall&>(call).get_request());
+        preview(static_cast<const MethodCall&>(call));
       };
     }
     add_method(method, std::move(erased));

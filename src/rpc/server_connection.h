@@ -78,6 +78,8 @@ class ServerConnection final : StreamHandler, public ListHook<> {
   // Null until the caller's hello has been accepted, which precedes its requests.
   const AcceptedHello* get_hello() const { return hello_ ? &*hello_ : nullptr; }
 
+  bool is_on_io_thread() const { return stream_.get_thread() != nullptr; }
+
   // `kind` is reply or error. Fails, sending nothing, if the frame exceeds max_body_bytes.
   Status send_answer(FrameKind kind, std::uint64_t call_id, WorkClass work_class, ServerLoad load,
                      const google::protobuf::MessageLite& body,

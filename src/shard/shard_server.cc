@@ -114,7 +114,7 @@ class ShardServer::Components final : StateMachine::Listener {
           request_total.increment();
           return handler(call, context);
         },
-        [this](const Request& request) { queue_key_prefetches(context_, request); });
+        [this](const auto& call) { queue_key_prefetches(context_, call); });
   }
 
   // `handler` does not start before the RequestGate has admitted `request`.
