@@ -159,8 +159,8 @@ TEST(UpdateTest, ReportsTheContainersThatItAssignsWhole) {
     return static_cast<std::size_t>(value.payload().data() - document.bytes().data());
   };
   EXPECT_EQ(application.offsets.assigned,
-            (std::vector{get_offset(document.get_path("a.b")),
-                         get_offset(document.get("d").as_document().get("1"))}));
+            (UpdateOffsets::List{get_offset(document.get_path("a.b")),
+                                 get_offset(document.get("d").as_document().get("1"))}));
 }
 
 }  // namespace
