@@ -28,6 +28,8 @@ struct ConnectionGroup {
 
   // Call it before the server listens.
   void configure_io_threads(const IoOptions& options);
+  // See IoThreadPool::find_executor.
+  Executor* find_io_executor() const { return io_threads ? io_threads->find_executor() : nullptr; }
 
   Duration measure_reply_delay() const;
   std::size_t count_unsent_maintenance_bytes(MonotonicTime since) const;

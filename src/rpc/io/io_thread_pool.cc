@@ -37,7 +37,8 @@ IoThreadPool::IoThreadPool(Runtime& runtime, const IoOptions& options)
 IoThreadPool::~IoThreadPool() = default;
 
 Executor* IoThreadPool::find_executor() {
-  if (used_thread_count_ == 0) return nullptr;
+  if (used_thread_count_ == 0 || !(controller_.should_move_jobs() || options_.shuffles_connections))
+    return nullptr;
   IoThread& thread = *threads_[job_count_++ / consecutive_job_count % used_thread_count_];
   return thread.get_job_count() < max_thread_job_count ? &thread : nullptr;
 }

@@ -8,8 +8,8 @@ namespace {
 // Below this many requests per second, a busy loop spends little of its time on sockets. A lone
 // client stays below it.
 constexpr double min_request_rate = 10'000;
-// Of busy_rate_.
-constexpr double return_rate_share = 0.75;
+// Work returns to the loop below this share of the load that made it leave.
+constexpr double return_share = 0.75;
 // A thread's share of a CPU above which there are too few, and below which there are enough.
 constexpr double max_thread_share = 0.7;
 constexpr double target_thread_share = 0.5;
@@ -34,8 +34,9 @@ void ThreadCountController::observe_load(const Load& load) {
     if (busy_window_count_ == start_window_count) set_count(max_count_);
     return;
   }
+  should_move_jobs_ = loop_share >= busy_share_ * (should_move_jobs_ ? return_share : 1);
   // With threads the same requests cost more, so is_busy alone would keep them after a peak.
-  const bool is_idle = !is_busy || rate < return_rate_share * busy_rate_;
+  const bool is_idle = !is_busy || rate < return_share * busy_rate_;
   idle_window_count_ = is_idle ? idle_window_count_ + 1 : 0;
   const bool has_surplus = thread_share < target_thread_share * double(count_ - 1);
   surplus_window_count_ = has_surplus ? surplus_window_count_ + 1 : 0;
@@ -49,7 +50,10 @@ void ThreadCountController::observe_load(const Load& load) {
 }
 
 void ThreadCountController::set_count(std::size_t count) {
-  if (count == 0) idle_window_count_ = 0;
+  if (count == 0) {
+    idle_window_count_ = 0;
+    should_move_jobs_ = false;
+  }
   count_ = count;
   busy_window_count_ = surplus_window_count_ = 0;
 }

@@ -26,10 +26,14 @@ class ThreadCountController {
   ThreadCountController(std::size_t max_count, std::uint32_t busy_percent)
       : max_count_(max_count),
         busy_share_(busy_percent / 100.0),
-        count_(busy_percent == 0 ? max_count : 0) {}
+        count_(busy_percent == 0 ? max_count : 0),
+        should_move_jobs_(busy_percent == 0) {}
 
   void observe_load(const Load& load);
   std::size_t get_count() const { return count_; }
+  // Whether the threads take jobs too. A job's hand-overs cost about as much CPU time as a simple
+  // projection, so they do only if the loop is busy even without its sockets.
+  bool should_move_jobs() const { return should_move_jobs_; }
 
  private:
   void set_count(std::size_t count);
@@ -37,6 +41,7 @@ class ThreadCountController {
   std::size_t max_count_;
   double busy_share_;
   std::size_t count_;
+  bool should_move_jobs_;
   // Consecutive windows in which the loop needed threads, no thread was needed, and one thread
   // fewer would have sufficed.
   int busy_window_count_ = 0;

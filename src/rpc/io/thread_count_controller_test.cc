@@ -44,6 +44,15 @@ TEST_F(ThreadCountControllerTest, KeepsAThreadAtTheRateThatMadeTheLoopBusy) {
   for (int index = 0; index < 100; ++index) ASSERT_GT(run_windows(1, 21'000, 35, 45), 0);
 }
 
+TEST_F(ThreadCountControllerTest, MovesJobsOnlyWhileTheLoopIsBusyWithoutItsSockets) {
+  run_windows(2, 30'000, 95);
+  for (const auto& [loop_percent, expected] :
+       {std::pair(60, false), {80, true}, {60, true}, {45, false}}) {
+    run_windows(1, 60'000, loop_percent, 200);
+    EXPECT_EQ(controller.should_move_jobs(), expected) << loop_percent;
+  }
+}
+
 TEST_F(ThreadCountControllerTest, ZeroPercentAlwaysUsesAllThreads) {
   controller = {3, 0};
   EXPECT_EQ(run_windows(100, 0, 0), 3);

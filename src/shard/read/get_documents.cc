@@ -4,6 +4,7 @@
 #include "query/matcher.h"
 #include "query/projection.h"
 #include "query/work_budget.h"
+#include "rpc/server_connection.h"
 #include "runtime/executor.h"
 #include "shard/execution/request_gate.h"
 #include "shard/ownership/ownership_check.h"
@@ -72,6 +73,17 @@ Result<Documents> compute_answers(const messages::GetRequest& request,
   return answers;
 }
 
+// Returns nullopt if that takes more than a quantum. Any thread may run it.
+std::optional<Result<Documents>> try_compute_answers(const messages::GetRequest& request,
+                                                     const query::QueryContext& context,
+                                                     const Documents& documents) {
+  const query::WorkBudget budget(Scheduler::get_quantum());
+  Result<Documents> answers =
+      compute_answers(request, context, documents, [](std::size_t) { return false; });
+  if (query::WorkBudget::is_exhausted()) return std::nullopt;
+  return answers;
+}
+
 bool is_selection_large(const Options& options, const messages::GetRequest& request,
                         const Documents& documents) {
   return request.filter().size() + request.projection().size() + request.let_variables().size() >=
@@ -108,23 +120,42 @@ Task<Status> select_in_background(ReadContext& context,
   co_return Status();
 }
 
+// Takes the result of try_compute_answers, or else computes the answers in the background.
+Step<Status> finish_selection(ReadContext& context, const GetCall& call,
+                              const query::QueryContext& query_context,
+                              std::optional<Result<Documents>> answers, Documents& documents) {
+  if (!answers)
+    return select_in_background(context, call.share_request(), query_context, documents);
+  ASSIGN_OR_RETURN(documents, *std::move(answers));
+  return Status();
+}
+
+Task<Status> select_on_io_thread(ReadContext& context, const GetCall& call, Executor& thread,
+                                 query::QueryContext query_context, Documents& documents) {
+  WAYBILL_PROBE(context.runtime, "shard_selected_on_io_thread");
+  auto select = [request = call.share_request(), query_context, documents] {
+    return try_compute_answers(*request, query_context, documents);
+  };
+  std::optional<Result<Documents>> answers =
+      co_await run_in_background(context.runtime, thread, std::move(select));
+  co_return co_await finish_selection(context, call, query_context, std::move(answers), documents);
+}
+
 // Replaces `documents` with the answers for the first of them.
 Step<Status> select_documents(ReadContext& context, const GetCall& call, Documents& documents) {
   const messages::GetRequest& request = call.get_request();
   if (request.filter().empty() && request.projection().empty()) return Status();
   const query::QueryContext query_context =
       messages::make_query_context(context.runtime, request.let_variables());
+  std::optional<Result<Documents>> answers;
   if (!is_selection_large(context.options, request, documents) &&
       !context.runtime.should_force_slow_path()) {
-    const query::WorkBudget budget(Scheduler::get_quantum());
-    Result<Documents> answers =
-        compute_answers(request, query_context, documents, [](std::size_t) { return false; });
-    if (!query::WorkBudget::is_exhausted()) {
-      ASSIGN_OR_RETURN(documents, std::move(answers));
-      return Status();
+    if (Executor* thread = context.server.get_connection_group().find_io_executor()) {
+      return select_on_io_thread(context, call, *thread, query_context, documents);
     }
+    answers = try_compute_answers(request, query_context, documents);
   }
-  return select_in_background(context, call.share_request(), query_context, documents);
+  return finish_selection(context, call, query_context, std::move(answers), documents);
 }
 
 void add_answers(ReadContext& context, Documents& documents, Reply& reply) {
