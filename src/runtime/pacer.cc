@@ -14,6 +14,9 @@ constexpr Duration window_duration = 100ms;
 constexpr int min_requests_per_tick = 3;
 // With more requests per tick of a router, it saves little more.
 constexpr int max_requests_per_tick = 16;
+// The same for a member, whose tick also costs a quorum exchange. A longer tick would take so long
+// to serve that its reads miss their latency target.
+constexpr int max_member_requests_per_tick = 40;
 // A connection with this many immediate requests in a row belongs to a closed loop, whose
 // throughput is inverse to its latency. One of a pool is idle now and then, because a pool has
 // connections for its peak.
@@ -74,8 +77,12 @@ void Pacer::evaluate_window(MonotonicTime now) {
       window_.delayable_request_count * max_period_ >= elapsed * min_requests_per_tick &&
       window_.urgent_request_count * 100 <= request_count * max_urgent_percent;
   if (is_suitable) {
+    // A member's lower bound keeps its log batches large.
+    const Duration member_period =
+        std::min(window_.max_allowed_delay,
+                 std::max(max_period_ / 2, elapsed * max_member_requests_per_tick / request_count));
     period_ = std::min(max_period_, has_clients_ ? elapsed * max_requests_per_tick / request_count
-                                                 : window_.max_allowed_delay);
+                                                 : member_period);
   }
   disk_wait_ = window_.disk_wait_count * 100 > request_count
                    ? window_.disk_wait_sum / window_.disk_wait_count

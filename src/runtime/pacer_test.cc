@@ -63,6 +63,16 @@ TEST_F(PacerTest, MemberTicksAsOftenAsItsRoutersAllow) {
   EXPECT_EQ(pacer_.get_allowed_delay(), Duration());
 }
 
+TEST_F(PacerTest, MemberAboveItsDesignLoadTicksUpToTwiceAsOften) {
+  pacer_.evaluate_window(now_);
+  for (const auto& [rate, expected] :
+       {std::pair(12'500, 3000us), {20'000, 2000us}, {75'000, 1500us}}) {
+    for (int request = 0; request < rate / 10; ++request) pacer_.record_request(3ms);
+    pacer_.evaluate_window(now_ += 100ms);
+    EXPECT_EQ(pacer_.get_period(), expected) << rate;
+  }
+}
+
 TEST_F(PacerTest, AWaitForTheDiskShortensTheTicksButNotTheCommitInterval) {
   const auto run_windows = [&](int wait_count, Duration wait) {
     for (int window = 0; window < 10; ++window) {
