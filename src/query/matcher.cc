@@ -26,6 +26,8 @@ Result<bool> Matcher::matches(DocumentView document) const {
   return MatchEvaluator().match_document(program_->root, document);
 }
 
+const MatchNode* Matcher::find_root() const { return program_ ? &program_->root : nullptr; }
+
 Result<std::optional<std::uint32_t>> Matcher::find_matched_index(DocumentView document) const {
   MatchEvaluator evaluator;
   if (program_) RETURN_IF_ERROR(evaluator.match_document(program_->root, document));

@@ -9,6 +9,7 @@
 
 namespace waybill::query {
 
+struct MatchNode;
 struct MatchProgram;
 
 // A compiled filter. Copies share the compiled form.
@@ -22,6 +23,8 @@ class Matcher {
   Result<bool> matches(DocumentView document) const;
   // Returns the array index that the positional operator `$` stands for in a matching document.
   Result<std::optional<std::uint32_t>> find_matched_index(DocumentView document) const;
+  // Returns null for the empty filter. The result is valid while a copy of this object lives.
+  const MatchNode* find_root() const;
 
  private:
   std::shared_ptr<const MatchProgram> program_;

@@ -87,6 +87,8 @@ TEST(RegexTest, MatchesLookaheadsInLongStrings) {
 TEST(RegexTest, FindsOnlyRequiredPrefixes) {
   EXPECT_EQ(get_regex_prefix("^RV-1[0-9]", ""), "RV-1");
   EXPECT_EQ(get_regex_prefix("^abé?", ""), "ab");
+  EXPECT_EQ(get_regex_prefix(R"(^\+48\.5\d)", ""), "+48.5");
+  EXPECT_EQ(get_regex_prefix(R"(^a\.*b)", ""), "a");
   EXPECT_EQ(get_regex_prefix("^a|b", ""), std::nullopt);
   EXPECT_EQ(get_regex_prefix("^a", "i"), std::nullopt);
 }

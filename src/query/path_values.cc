@@ -1,5 +1,6 @@
 #include "query/path_values.h"
 
+#include "document/builder.h"
 #include "document/path.h"
 
 namespace waybill::query {
@@ -92,7 +93,63 @@ Status append_rows(PathCursors cursors, PathValues& result) {
   return {};
 }
 
+void add_leaf_values(ValueView value, std::optional<std::string_view> path,
+                     std::vector<ValueView>& values) {
+  if (!path && value.is_array()) {
+    for (const Field& element : value.as_document()) values.push_back(element.value);
+  } else if (!path) {
+    if (!value.is_missing()) values.push_back(value);
+  } else if (value.is_document() || (value.is_array() && document::parse_indexed_path(*path))) {
+    const auto [child, tail] = document::find_first_component(value.as_document(), *path);
+    add_leaf_values(child, tail, values);
+  } else if (value.is_array()) {
+    for (const auto& [index, element] : value.as_document()) {
+      if (element.is_document()) add_leaf_values(element, path, values);
+    }
+  }
+}
+
+void write_with_value(DocumentView fields, std::string_view path, ValueView value,
+                      document::Builder& output) {
+  const auto [name, tail] = document::split_path(path);
+  std::string_view following = fields.get_element_bytes();
+  auto field = fields.begin();
+  while (field != fields.end() && field->name != name) ++field;
+  const bool exists = field != fields.end();
+  const std::size_t preceding_size =
+      exists ? static_cast<std::size_t>(field->get_bytes().data() - following.data())
+             : following.size();
+  output.append_element_bytes(following.substr(0, preceding_size));
+  following.remove_prefix(preceding_size + (exists ? field->get_bytes().size() : 0));
+  if (tail) {
+    const DocumentView nested =
+        field->value.is_document() ? field->value.as_document() : DocumentView();
+    write_with_value(nested, *tail, value, output.begin_document(name));
+    output.end_nested();
+  } else {
+    output.append_value(name, value);
+  }
+  output.append_element_bytes(following);
+}
+
 }  // namespace
+
+bool has_numeric_component(std::string_view path) {
+  const auto [head, tail] = document::split_path(path);
+  return document::parse_array_index(head) || (tail && has_numeric_component(*tail));
+}
+
+std::vector<ValueView> list_leaf_values(DocumentView document, std::string_view path) {
+  std::vector<ValueView> values;
+  add_leaf_values(document.as_value(), path, values);
+  return values;
+}
+
+std::string replace_path_value(DocumentView document, std::string_view path, ValueView value) {
+  document::Builder output;
+  write_with_value(document, path, value, output);
+  return output.finish();
+}
 
 Result<PathValues> extract_path_values(DocumentView document,
                                        std::span<const std::string_view> paths) {

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -29,6 +30,17 @@ inline constexpr std::size_t max_key_path_count = 32;
 // pass through different arrays of which neither contains the other.
 Result<PathValues> extract_path_values(DocumentView document,
                                        std::span<const std::string_view> paths);
+
+// In an array, such a component can be an index and a field name, but keys hold only one reading.
+bool has_numeric_component(std::string_view path);
+
+// Returns the values at `path`, as the distinct command and joins find them: with the elements of a
+// final array in its place, and without absent fields.
+std::vector<ValueView> list_leaf_values(DocumentView document, std::string_view path);
+
+// Copies `document` with `value` at `path`, replacing any other value than a document on the way. A
+// missing value removes the field.
+std::string replace_path_value(DocumentView document, std::string_view path, ValueView value);
 
 // The components of each path that follow an array; nullopt for a path that ends at it.
 using PathSuffixes = absl::InlinedVector<std::optional<std::string_view>, 4>;

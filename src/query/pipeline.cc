@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "query/aggregation/bucket_stages.h"
 #include "query/aggregation/stage.h"
 #include "query/aggregation/stage_list.h"
 #include "query/aggregation/transformation.h"
@@ -13,8 +14,6 @@ namespace {
 
 // Of one document's intermediate results in all stages.
 constexpr std::size_t max_intermediate_bytes = 400 * mebibyte;
-// A shard's results may be the input of the router's stages. The cursor limits a client's.
-constexpr std::size_t max_output_document_bytes = 64 * mebibyte;
 // A node of a filter or an expression has about 100 bytes, and its BSON as few as 10.
 constexpr std::size_t compiled_bytes_per_bson_byte = 10;
 
@@ -52,17 +51,17 @@ class OutputStage final : public Stage {
 };
 
 Result<StagePointer> parse_stage(std::span<const Field> stages, const QueryContext& context,
-                                 std::size_t memory_limit_bytes) {
+                                 const StageResources& resources) {
   const Field& stage = stages.front();
   const std::string_view name = stage.name;
   if (name == "$group" || name == partial_group_stage || name == merge_groups_stage) {
-    return parse_group_stage(stage, context, memory_limit_bytes);
+    return parse_group_stage(stage, context, resources);
   }
-  if (name == merge_distinct_stage) return make_merge_distinct_stage(memory_limit_bytes);
+  if (name == "$bucketAuto") return parse_bucket_auto_stage(stage.value, context, resources);
+  if (name == merge_distinct_stage) return make_merge_distinct_stage(resources.memory_limit_bytes);
   if (name == "$sort" || name == "$sample" || name == partial_sample_stage ||
       name == merge_samples_stage) {
-    return parse_ordering_stage(stage, context, get_needed_count(stages.subspan(1)),
-                                memory_limit_bytes);
+    return parse_ordering_stage(stage, context, get_needed_count(stages.subspan(1)), resources);
   }
   ASSIGN_OR_RETURN(StagePointer streaming, parse_streaming_stage(stage, context));
   if (streaming) return streaming;
@@ -94,13 +93,6 @@ Error make_unknown_stage_error(std::string_view stage_name) {
                     stage_name);
 }
 
-Error make_memory_error(std::string_view stage_name, std::size_t limit_bytes) {
-  return make_error(
-      ErrorCode::query_memory_limit_exceeded,
-      "{} exceeded the memory limit of {} bytes; spilling to disk (allowDiskUse) is not supported",
-      stage_name, limit_bytes);
-}
-
 Status Stage::emit(DocumentView document) {
   if (next_->is_saturated()) return {};
   const std::string_view bytes = document.bytes();
@@ -128,7 +120,7 @@ Pipeline& Pipeline::operator=(Pipeline&&) noexcept = default;
 Pipeline::~Pipeline() = default;
 
 Result<Pipeline> Pipeline::compile(DocumentView stages, const QueryContext& context,
-                                   std::size_t memory_limit_bytes) {
+                                   const StageResources& resources) {
   const WorkBudget budget;
   const std::int64_t regex_budget_bytes = WorkBudget::get_remaining().regex_bytes;
   RETURN_IF_ERROR(validate_variables(context));
@@ -136,10 +128,10 @@ Result<Pipeline> Pipeline::compile(DocumentView stages, const QueryContext& cont
   ASSIGN_OR_RETURN(const std::vector<Field> fields, get_stage_fields(DocumentView(expanded)));
   std::vector<StagePointer> parsed;
   for (std::span remaining(fields); !remaining.empty(); remaining = remaining.subspan(1)) {
-    ASSIGN_OR_RETURN(parsed.emplace_back(), parse_stage(remaining, context, memory_limit_bytes));
+    ASSIGN_OR_RETURN(parsed.emplace_back(), parse_stage(remaining, context, resources));
   }
   defer_transformations(fields, parsed);
-  parsed.push_back(std::make_unique<OutputStage>(memory_limit_bytes));
+  parsed.push_back(std::make_unique<OutputStage>(resources.memory_limit_bytes));
   Pipeline pipeline(std::move(parsed));
   pipeline.compiled_bytes_ =
       compiled_bytes_per_bson_byte * stages.bytes().size() +

@@ -9,20 +9,22 @@
 
 #include "base/result.h"
 #include "query/query_context.h"
+#include "query/spill/stage_resources.h"
 
 namespace waybill::query {
 
-inline constexpr std::size_t default_pipeline_memory_bytes = 100 * mebibyte;
+// A shard's results may be the input of the router's stages. The cursor limits a client's.
+inline constexpr std::size_t max_output_document_bytes = 64 * mebibyte;
 
 class Stage;
 
 // A running aggregation pipeline: documents are pushed in, and results are appended to `output`.
 class Pipeline {
  public:
-  // `stages` is a BSON array. A stage that holds more than `memory_limit_bytes` fails with
-  // ErrorCode::query_memory_limit_exceeded.
+  // `stages` is a BSON array, without those for which is_router_stage is true. With a SpillSpace,
+  // the pipeline's calls can block.
   static Result<Pipeline> compile(DocumentView stages, const QueryContext& context = {},
-                                  std::size_t memory_limit_bytes = default_pipeline_memory_bytes);
+                                  const StageResources& resources = {});
   Pipeline(Pipeline&&) noexcept;
   Pipeline& operator=(Pipeline&&) noexcept;
   ~Pipeline();
@@ -58,17 +60,20 @@ class Pipeline {
 
 // An aggregation as a scan, stages for the shards and stages for the router.
 struct PipelinePlan {
-  // The scan, with the meaning of find's arguments. Zero bytes mean none. If `sort` or `limit` is
-  // set, there are no shard_stages.
+  // The scan, with the meaning of find's arguments. Zero bytes mean none. If `sort`, `limit` or
+  // `projection` is set, there are no shard_stages.
   std::string filter;
+  std::string projection;
   std::string sort;
   std::optional<std::int64_t> limit;
   // A BSON array, or zero bytes. A shard runs a new Pipeline of these stages over the documents of
   // each batch, finishes it and returns its output, so it holds nothing between batches. Any
   // division of the documents into batches is valid.
   std::string shard_stages;
-  // A BSON array, or zero bytes. The router runs one Pipeline of these over all that shards return.
+  // A BSON array, or zero bytes. The router runs these over all that shards return.
   std::string router_stages;
+  // False if the pipeline starts with $documents. The scan then reads one empty document.
+  bool reads_collection = true;
 };
 
 // Validates `stages` and splits them. Stages that produce input ($collStats, $currentOp) are the

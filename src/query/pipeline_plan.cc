@@ -3,7 +3,10 @@
 #include "document/builder.h"
 #include "document/json.h"
 #include "query/aggregation/stage.h"
+#include "query/aggregation/stage_analysis.h"
+#include "query/aggregation/stage_check.h"
 #include "query/aggregation/stage_list.h"
+#include "query/aggregation/stage_order.h"
 #include "query/aggregation/transformation.h"
 #include "query/expression/expression.h"
 #include "query/pipeline.h"
@@ -12,13 +15,6 @@ namespace waybill::query {
 namespace {
 
 using document::Builder;
-
-std::string encode_stages(std::span<const Field> stages) {
-  if (stages.empty()) return {};
-  Builder array = Builder::make_array();
-  for (const Field& stage : stages) array.begin_document("").append_field(stage).end_nested();
-  return array.finish();
-}
 
 std::string combine_filters(std::span<const Field> matches) {
   if (matches.empty()) return {};
@@ -53,6 +49,17 @@ std::ptrdiff_t count_deferred_stages(std::span<const Field> shard_stages,
   return shard_stages.end() - std::find_if(last_other.base(), shard_stages.end(), can_fail);
 }
 
+// Returns a projection of the fields that `stages` need, or no bytes if that could be all.
+std::string make_needed_projection(std::span<const Field> stages) {
+  constexpr std::size_t max_field_count = 256;
+  const FieldSet fields = find_needed_fields(stages);
+  if (fields.has_all || fields.names.size() > max_field_count) return {};
+  Builder projection;
+  for (const std::string_view name : fields.names) projection.append_int32(name, 1);
+  if (!fields.names.contains("_id")) projection.append_int32("_id", fields.names.empty() ? 1 : 0);
+  return projection.finish();
+}
+
 // Divides the stages that follow the scan. Shards run those that treat each document by itself,
 // then the first half of the next stage if it has one.
 void divide_stages(std::span<const Field> stages, PipelinePlan& plan) {
@@ -80,6 +87,12 @@ void divide_stages(std::span<const Field> stages, PipelinePlan& plan) {
     }
   }
   router_stages.insert(router_stages.begin(), boundary - deferred_count, boundary);
+  const std::string projection = make_needed_projection(router_stages);
+  if (shard_stages.empty()) {
+    plan.projection = projection;
+  } else if (!projection.empty() && shard_stages.back().name != "$project") {
+    shard_stages.push_back({"$project", DocumentView(projection).as_value()});
+  }
   plan.shard_stages = encode_stages(shard_stages);
   plan.router_stages = encode_stages(router_stages);
 }
@@ -99,6 +112,7 @@ PipelinePlan plan_stages(std::span<const Field> stages) {
   if (plan.sort.empty() && !plan.limit) {
     divide_stages(stages, plan);
   } else {
+    plan.projection = make_needed_projection(stages);
     plan.router_stages = encode_stages(stages);
   }
   return plan;
@@ -107,14 +121,14 @@ PipelinePlan plan_stages(std::span<const Field> stages) {
 }  // namespace
 
 Result<PipelinePlan> split_pipeline(DocumentView stages, const QueryContext& context) {
-  RETURN_IF_ERROR(Pipeline::compile(stages, context));
+  RETURN_IF_ERROR(check_stages(stages, context));
   ASSIGN_OR_RETURN(const std::string expanded, expand_stage_aliases(stages));
   ASSIGN_OR_RETURN(const std::vector<Field> fields, get_stage_fields(DocumentView(expanded)));
-  // Generated stages trust their input and their position.
-  for (const Field& stage : fields) {
-    if (stage.name.starts_with("$_")) return make_unknown_stage_error(stage.name);
-  }
-  return plan_stages(fields);
+  const std::string reordered = reorder_stages(fields);
+  ASSIGN_OR_RETURN(const std::vector<Field> ordered, get_stage_fields(DocumentView(reordered)));
+  PipelinePlan plan = plan_stages(ordered);
+  plan.reads_collection = !starts_with_documents(stages);
+  return plan;
 }
 
 PipelinePlan plan_count(DocumentView filter) {

@@ -27,7 +27,7 @@ Documents make_shipments() {
 
 Result<Documents> run_stages(DocumentView stages, std::span<const std::string> input,
                              std::size_t memory_limit_bytes = default_pipeline_memory_bytes) {
-  ASSIGN_OR_RETURN(Pipeline pipeline, Pipeline::compile(stages, {}, memory_limit_bytes));
+  ASSIGN_OR_RETURN(Pipeline pipeline, Pipeline::compile(stages, {}, {memory_limit_bytes}));
   Documents output;
   for (const std::string& document : input)
     RETURN_IF_ERROR(pipeline.push(DocumentView(document), output));
@@ -224,7 +224,7 @@ TEST(PipelineTest, EnforcesTheMemoryLimitAndRefusesUnsupportedStages) {
   }
   EXPECT_TRUE(
       run_stages(Json("[{'$sort': {'kg': 1}}, {'$limit': 1}]"), make_shipments(), 400).ok());
-  EXPECT_TRUE(split_pipeline(Json("[{'$lookup': {}}]")).error().message.ends_with("'$lookup'"));
+  EXPECT_TRUE(split_pipeline(Json("[{'$fill': {}}]")).error().message.ends_with("'$fill'"));
 }
 
 TEST(PipelineTest, GroupsAMissingFieldWithNullInAKeyOfOneField) {

@@ -94,7 +94,7 @@ void check_update(const UpdateStatement& statement, DocumentView stored) {
 std::vector<std::string> run_stages(std::string_view stages,
                                     const std::vector<std::string>& input) {
   std::vector<std::string> output;
-  Pipeline pipeline = Pipeline::compile(DocumentView(stages), {}, mebibyte).value();
+  Pipeline pipeline = Pipeline::compile(DocumentView(stages), {}, {mebibyte}).value();
   for (const std::string& document : input) {
     if (!pipeline.push(DocumentView(document), output).ok()) return {};
   }

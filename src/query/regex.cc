@@ -1,5 +1,6 @@
 #include "query/regex.h"
 
+#include <absl/strings/ascii.h>
 #include <pcre2.h>
 
 #include <algorithm>
@@ -58,11 +59,14 @@ struct MatchBudget {
   std::size_t last_position = 0;
 };
 
+// Of the current thread's match, so that threads can share a Regex.
+constinit thread_local MatchBudget match_budget;
+
 // Runs before each item of the pattern. A repeat can pass many bytes between two calls, so the
 // distance from the last call counts too.
-int charge_step(pcre2_callout_block* block, void* argument) {
+int charge_step(pcre2_callout_block* block, void* /*argument*/) {
   constexpr std::size_t bytes_per_step = 16;
-  auto& budget = *static_cast<MatchBudget*>(argument);
+  MatchBudget& budget = match_budget;
   const std::size_t position = block->current_position;
   const std::size_t distance =
       position > budget.last_position ? position - budget.last_position : 0;
@@ -78,10 +82,9 @@ struct Regex::Program {
   std::string options;
   Handle<pcre2_code, pcre2_code_free> code;
   Handle<pcre2_match_context, pcre2_match_context_free> match_context;
-  MatchBudget budget;
 
   Result<bool> run_match(std::string_view subject, std::size_t offset,
-                         pcre2_match_data& match_data);
+                         pcre2_match_data& match_data) const;
 };
 
 Result<Regex> Regex::compile(std::string_view pattern, std::string_view options, bool finds_all) {
@@ -107,20 +110,30 @@ Result<Regex> Regex::compile(std::string_view pattern, std::string_view options,
   }
   program->match_context.reset(pcre2_match_context_create(nullptr));
   pcre2_set_heap_limit(program->match_context.get(), max_heap_kibibytes);
-  pcre2_set_callout(program->match_context.get(), charge_step, &program->budget);
+  pcre2_set_callout(program->match_context.get(), charge_step, nullptr);
   return Regex(std::move(program));
 }
 
+Result<Regex> Regex::compile_retained(std::string_view pattern, std::string_view options) {
+  ASSIGN_OR_RETURN(Regex regex, compile(pattern, options));
+  std::int64_t& remaining_bytes = WorkBudget::get_remaining().regex_bytes;
+  remaining_bytes -= static_cast<std::int64_t>(regex.get_memory_bytes());
+  if (remaining_bytes >= 0) return regex;
+  return make_error(ErrorCode::exceeded_memory_limit,
+                    "the compiled regular expressions of a query exceed {} bytes",
+                    WorkBudget::max_regex_bytes);
+}
+
 Result<bool> Regex::Program::run_match(std::string_view subject, std::size_t offset,
-                                       pcre2_match_data& match_data) {
+                                       pcre2_match_data& match_data) const {
   const WorkBudget work_budget;
   std::int64_t& remaining_steps = WorkBudget::get_remaining().regex_steps;
-  budget = {.remaining_steps = remaining_steps, .last_position = offset};
+  match_budget = {.remaining_steps = remaining_steps, .last_position = offset};
   // Validating the rest of the subject for each match would take quadratic time.
   const int result =
       pcre2_match(code.get(), reinterpret_cast<PCRE2_SPTR>(subject.data()), subject.size(), offset,
                   offset > 0 ? PCRE2_NO_UTF_CHECK : 0, &match_data, match_context.get());
-  remaining_steps = budget.remaining_steps;
+  remaining_steps = match_budget.remaining_steps;
   if (result >= 0) return true;
   if (result >= PCRE2_ERROR_UTF8_ERR21) return false;
   return make_error(ErrorCode{51156},
@@ -129,8 +142,15 @@ Result<bool> Regex::Program::run_match(std::string_view subject, std::size_t off
 }
 
 Result<bool> Regex::matches(std::string_view subject) const {
-  const MatchData match_data(pcre2_match_data_create(1, nullptr));
-  return program_->run_match(subject, 0, *match_data);
+  // Its frames take longer to allocate than a short match takes, and a long one can grow them.
+  constexpr std::int64_t max_reusing_steps = 256;
+  thread_local MatchData match_data;
+  if (!match_data) match_data.reset(pcre2_match_data_create(1, nullptr));
+  const WorkBudget work_budget;
+  const std::int64_t initial_steps = WorkBudget::get_remaining().regex_steps;
+  Result<bool> is_match = program_->run_match(subject, 0, *match_data);
+  if (initial_steps - match_budget.remaining_steps > max_reusing_steps) match_data.reset();
+  return is_match;
 }
 
 Result<Regex::Groups> Regex::find(std::string_view subject, std::size_t offset) const {
@@ -154,23 +174,31 @@ std::size_t Regex::get_memory_bytes() const {
 std::string_view Regex::get_pattern() const { return program_->pattern; }
 std::string_view Regex::get_options() const { return program_->options; }
 
-std::optional<std::string> get_regex_prefix(std::string_view pattern, std::string_view options) {
+std::optional<std::string> get_regex_prefix(std::string_view pattern, std::string_view options,
+                                            bool reads_escapes) {
   if (!pattern.starts_with('^') || options.find_first_not_of("su") != std::string_view::npos ||
       pattern.find('|') != std::string_view::npos) {
     return std::nullopt;
   }
-  pattern.remove_prefix(1);
-  const std::size_t literal_size = std::min(pattern.find_first_of("\\^$.[()?*+{"), pattern.size());
-  std::string_view prefix = pattern.substr(0, literal_size);
+  std::string prefix;
+  std::string_view rest = pattern.substr(1);
+  while (true) {
+    const std::size_t literal_size = std::min(rest.find_first_of("\\^$.[()?*+{"), rest.size());
+    prefix += rest.substr(0, literal_size);
+    rest.remove_prefix(literal_size);
+    if (!reads_escapes || rest.size() < 2 || rest[0] != '\\' || !absl::ascii_ispunct(rest[1]))
+      break;
+    prefix += rest[1];
+    rest.remove_prefix(2);
+  }
   // A quantifier can make the last character optional, also after an empty \Q\E or (?#comment).
-  const std::string_view rest = pattern.substr(literal_size);
   if (rest.find_first_of("?*{") == 0 || rest.starts_with("\\Q") || rest.starts_with("\\E") ||
       rest.starts_with("(?#")) {
-    while (!prefix.empty() && (prefix.back() & 0xC0) == 0x80) prefix.remove_suffix(1);
-    if (!prefix.empty()) prefix.remove_suffix(1);
+    while (!prefix.empty() && (prefix.back() & 0xC0) == 0x80) prefix.pop_back();
+    if (!prefix.empty()) prefix.pop_back();
   }
   if (prefix.empty()) return std::nullopt;
-  return std::string(prefix);
+  return prefix;
 }
 
 }  // namespace waybill::query

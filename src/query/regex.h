@@ -14,13 +14,15 @@ namespace waybill::query {
 inline constexpr std::size_t max_regex_pattern_bytes = 32764;
 
 // A compiled PCRE2 pattern whose steps are charged to the WorkBudget. Copies share the compiled
-// form.
+// form, which any thread may use.
 class Regex {
  public:
   // `options` holds letters of "imsux".
   // With `finds_all`, `find` may be called with an offset.
   static Result<Regex> compile(std::string_view pattern, std::string_view options,
                                bool finds_all = false);
+  // For a filter, which keeps the result. Charges its memory to the live WorkBudget.
+  static Result<Regex> compile_retained(std::string_view pattern, std::string_view options);
 
   // A subject that is not UTF-8 does not match. Fails if the work limit is exceeded.
   Result<bool> matches(std::string_view subject) const;
@@ -43,6 +45,8 @@ class Regex {
 };
 
 // Returns a non-empty string with which every match of an anchored pattern starts, if there is one.
-std::optional<std::string> get_regex_prefix(std::string_view pattern, std::string_view options);
+// Without `reads_escapes`, it ends at the first backslash.
+std::optional<std::string> get_regex_prefix(std::string_view pattern, std::string_view options,
+                                            bool reads_escapes = true);
 
 }  // namespace waybill::query

@@ -5,7 +5,7 @@
 #include "query/arithmetic.h"
 #include "query/expression/expression.h"
 #include "query/path_values.h"
-#include "query/pipeline.h"
+#include "query/spill/stage_resources.h"
 #include "query/work_budget.h"
 
 namespace waybill::query {

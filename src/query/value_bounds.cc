@@ -40,14 +40,6 @@ bool can_combine(std::span<const KeyInterval> prefixes, std::span<const KeyInter
          combination_limit * bytes_per_combination + field_bytes * max_repetition_factor;
 }
 
-// Returns the least string above every string that starts with `prefix`.
-std::string get_prefix_successor(std::string prefix) {
-  while (!prefix.empty() && prefix.back() == '\xff') prefix.pop_back();
-  if (prefix.empty()) return std::string(document::key_space_max);
-  prefix.back() = static_cast<char>(static_cast<std::uint8_t>(prefix.back()) + 1);
-  return prefix;
-}
-
 KeyInterval get_prefix_range(const std::string& prefix) {
   return {prefix, get_prefix_successor(prefix)};
 }
@@ -88,18 +80,27 @@ ValueBounds get_range_bounds(MatchKind kind, ValueView operand) {
   return ValueBounds::from_intervals({range});
 }
 
-void add_regex_intervals(const Regex& regex, std::vector<KeyInterval>& intervals) {
+void add_regex_intervals(const Regex& regex, bool reads_escapes,
+                         std::vector<KeyInterval>& intervals) {
   std::string prefix = get_rank_prefix(TypeRank::string);
   document::append_escaped_text(
-      prefix, get_regex_prefix(regex.get_pattern(), regex.get_options()).value_or(""));
+      prefix,
+      get_regex_prefix(regex.get_pattern(), regex.get_options(), reads_escapes).value_or(""));
   intervals.push_back(get_prefix_range(prefix));
   intervals.push_back(get_prefix_range(get_rank_prefix(TypeRank::regex)));
 }
 
 }  // namespace
 
+std::string get_prefix_successor(std::string prefix) {
+  while (!prefix.empty() && prefix.back() == '\xff') prefix.pop_back();
+  if (prefix.empty()) return std::string(document::key_space_max);
+  prefix.back() = static_cast<char>(static_cast<std::uint8_t>(prefix.back()) + 1);
+  return prefix;
+}
+
 ValueBounds ValueBounds::from_points(std::vector<std::string> points) {
-  std::ranges::sort(points);
+  if (!std::ranges::is_sorted(points)) std::ranges::sort(points);
   points.erase(std::unique(points.begin(), points.end()), points.end());
   ValueBounds bounds;
   bounds.are_points_ = true;
@@ -140,7 +141,7 @@ std::optional<ValueBounds> ValueBounds::find_exact(const MatchNode& predicate) {
   }
 }
 
-ValueBounds ValueBounds::find_superset(const MatchNode& predicate) {
+ValueBounds ValueBounds::find_superset(const MatchNode& predicate, bool reads_escapes) {
   if (std::optional<ValueBounds> exact = find_exact(predicate)) return *std::move(exact);
   if (predicate.kind != MatchKind::regex && predicate.kind != MatchKind::in) return {};
   std::vector<KeyInterval> intervals;
@@ -149,7 +150,8 @@ ValueBounds ValueBounds::find_superset(const MatchNode& predicate) {
     if (value.is_array() || value.is_null()) return {};
     intervals.push_back(get_prefix_range(encode_key(value)));
   }
-  for (const Regex& regex : predicate.operands->regexes) add_regex_intervals(regex, intervals);
+  for (const Regex& regex : predicate.operands->regexes)
+    add_regex_intervals(regex, reads_escapes, intervals);
   return from_intervals(std::move(intervals));
 }
 
@@ -160,6 +162,12 @@ bool ValueBounds::is_unbounded() const {
 bool ValueBounds::contains(std::string_view key) const {
   return are_points_ ? std::ranges::binary_search(points_, key)
                      : document::interval_set_contains(intervals_, key);
+}
+
+std::size_t ValueBounds::count_bytes() const {
+  std::size_t byte_count = sum_bytes(intervals_);
+  for (const std::string& point : points_) byte_count += point.size();
+  return byte_count;
 }
 
 ValueBounds ValueBounds::intersect(const ValueBounds& other) const {

@@ -17,6 +17,9 @@
 
 namespace waybill::query {
 
+// Returns the least string above every string that starts with `prefix`.
+std::string get_prefix_successor(std::string prefix);
+
 // A set of encoded values of one field. An absent field is encoded as null.
 class ValueBounds {
  public:
@@ -29,13 +32,15 @@ class ValueBounds {
   // cannot be stated.
   static std::optional<ValueBounds> find_exact(const MatchNode& predicate);
   // Like find_exact, but may include values that do not satisfy `predicate`.
-  static ValueBounds find_superset(const MatchNode& predicate);
+  // See get_regex_prefix for `reads_escapes`.
+  static ValueBounds find_superset(const MatchNode& predicate, bool reads_escapes = true);
 
   bool is_unbounded() const;
   // True if the set is the finite list get_points().
   bool are_points() const { return are_points_; }
   std::span<const std::string> get_points() const { return points_; }
   bool contains(std::string_view key) const;
+  std::size_t count_bytes() const;
 
   ValueBounds intersect(const ValueBounds& other) const;
   // Returns the bounds of the hashes of these values.

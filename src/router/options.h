@@ -59,6 +59,9 @@ struct Options {
   std::size_t query_memory_bytes = 100 * mebibyte;
   // The same for all running queries together. A query that would exceed it is refused as overload.
   std::size_t max_running_query_bytes = gibibyte;
+  // For the temporary files of sorts and groups above query_memory_bytes, and their total size.
+  std::string spill_directory = "/var/tmp";
+  std::uint64_t max_spill_bytes = 32 * gibibyte;
   // The count command without a filter reports the shards' running totals, and scans nothing, for
   // a collection of at least this many documents.
   std::int64_t min_estimated_count = 1'000'000;

@@ -299,10 +299,12 @@ TEST(RouterCursorTest, SortsAcrossShardsAndBatches) {
   EXPECT_EQ(get_number(cluster.run_command(get_more), "code"), 43);
 }
 
-TEST(RouterCursorTest, SortAboveTheMemoryLimitFails) {
+TEST(RouterCursorTest, SortAboveTheMemoryLimitFailsWithoutTheDisk) {
   ScriptedCluster cluster({.query_memory_bytes = 200});
   cluster.scan_documents = scan_unsorted;
-  EXPECT_EQ(get_number(cluster.run_command("{'find': 'parcels', 'sort': {'rank': 1}}"), "code"),
+  EXPECT_EQ(get_number(cluster.run_command(
+                           "{'find': 'parcels', 'sort': {'rank': 1}, 'allowDiskUse': false}"),
+                       "code"),
             292);
 }
 

@@ -36,6 +36,7 @@ namespace waybill::router {
 class ChangeFeed;
 class CommandRunner;
 class Connection;
+class SpillDirectory;
 
 enum class Lifecycle : std::uint8_t {
   serving,
@@ -109,6 +110,8 @@ struct Services {
   std::size_t running_command_count = 0;
   std::size_t running_query_bytes = 0;
   std::uint64_t last_operation_number = 0;
+  // Null until a query may need it.
+  std::shared_ptr<SpillDirectory> spill_directory;
   PeerRouters peers;
   const std::unique_ptr<ChangeFeed> change_feed;
 };

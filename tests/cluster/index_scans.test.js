@@ -65,6 +65,14 @@ async function moveFirstRange({ namespace }) {
   );
 }
 
+async function restartPrimaries() {
+  const shards = await listShardNames(client);
+  const primaries = await Promise.all(shards.map((shard) => cluster.waitForPrimary(shard)));
+  await cluster.killNodes(...primaries);
+  await Promise.all(primaries.map((primary) => cluster.startNode(primary)));
+  await cluster.waitUntilHealthy();
+}
+
 const sortsInMemory = async (cursor) =>
   JSON.stringify((await cursor.explain()).queryPlanner).includes('"stage":"SORT"');
 
@@ -106,6 +114,33 @@ for (const readPreference of ['primary', 'secondary']) {
   });
 }
 
+test('a merge of several prefixes returns each document once, in order, through a move', async () => {
+  const parcels = await createParcels('merged');
+  const lanes = ['', 'north', 7];
+  await parcels.updateMany({}, [
+    { $set: { lane: { $arrayElemAt: [lanes, { $mod: ['$_id', 3] }] } } },
+  ]);
+  await parcels.createIndex({ lane: 1, rank: 1 });
+  const find = () =>
+    parcels.find(
+      { lane: { $in: lanes } },
+      { batchSize: 10, sort: { rank: -1 }, hint: 'lane_1_rank_1' },
+    );
+  assert.equal(await sortsInMemory(find()), false);
+  const documents = [];
+  for await (const document of find()) {
+    documents.push(document);
+    if (documents.length === 100) await moveFirstRange(parcels);
+    // The scan loses its snapshots, and continues from its position on other members.
+    if (documents.length === 200) {
+      await restartPrimaries();
+    }
+  }
+  const ranks = documents.map(({ rank }) => rank);
+  assert.deepEqual(ranks, sortNumbers(ranks).reverse());
+  assert.deepEqual(listIds(documents), allIds);
+});
+
 test('scans that lose their snapshots continue through the logs, or fail', async () => {
   const makeRanks = (number) => [computeRank(number), computeRank(number + 1)];
   const parcels = await createParcels('lost', makeRanks);
@@ -134,11 +169,7 @@ test('scans that lose their snapshots continue through the logs, or fail', async
         })),
       );
     }
-    const shards = await listShardNames(client);
-    const primaries = await Promise.all(shards.map((shard) => cluster.waitForPrimary(shard)));
-    await cluster.killNodes(...primaries);
-    await Promise.all(primaries.map((primary) => cluster.startNode(primary)));
-    await cluster.waitUntilHealthy();
+    await restartPrimaries();
   };
   const documents = await readWhileMoving(parcels, cursor, { makeRank: makeRanks, afterMoves });
   assert.deepEqual(listIds(documents), allIds);

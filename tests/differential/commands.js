@@ -9,6 +9,7 @@ import {
   generateSort,
   generateTotalSort,
 } from './filters.js';
+import { generatePlannedFind, generateReport } from './reports.js';
 import { generateOperatorUpdate, generatePipelineUpdate } from './updates.js';
 import {
   fieldNames,
@@ -308,11 +309,17 @@ const generators = [
   ...[generateSummary, generateAggregate, generateAggregate, generateCall, generateCall],
   ...[generateUpdate, generateUpdate, generateUpdate, generateUpdate, generateFindAndModify],
   ...[generateFindAndModify, generateInsert, generateDelete],
+  ...[generatePlannedFind, generateReport, generateReport],
 ];
 
-/** @param {Random} random */
-export function generateCommand(random) {
-  const command = random.choose(generators)(random);
+/**
+ * @param {Random} random
+ * @param {string} collection
+ */
+export function generateCommand(random, collection) {
+  /** @type {(random: Random, collection: string) => TestCommand} */
+  const generate = random.choose(generators);
+  const command = generate(random, collection);
   if (['find', 'count', 'distinct', 'aggregate', 'findAndModify'].includes(command.name)) {
     Object.assign(command.fields, random.maybe(3, { collation: { locale: 'simple' } }));
   }

@@ -74,7 +74,7 @@ export class Scenario {
         await this.reference.runCommand(makeReferenceRequest(request));
       }
       for (let step = 0; step < commandsPerScenario; step++) {
-        let command = generateCommand(random);
+        let command = generateCommand(random, this.name);
         if (step % 100 === 0) command = generateInsert(random, 30);
         if (step % 50 === 2 && this.seed % 2 === 0)
           command = generateIndex(random, Object.keys(key ?? {}));

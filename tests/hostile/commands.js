@@ -318,7 +318,9 @@ export class CommandGenerator {
     const { random, values } = this;
     if (random.drawChance(5)) return this.#generateLimitCommand();
     const isKeyed = random.drawChance(55);
-    const { name, fields } = isKeyed ? this.#generateKeyedCommand() : generateCommand(random);
+    const { name, fields } = isKeyed
+      ? this.#generateKeyedCommand()
+      : generateCommand(random, 'absent');
     const option = random.callOne(
       () => ({ comment: values.generateValue() }),
       () => ({ let: { v: values.generateValue() } }),

@@ -139,7 +139,7 @@ test('results that are much larger than their documents are streamed or refused'
     { $sort: { text: 1 } },
   ]) {
     const stages = [{ $limit: 1000 }, enlarge, stage];
-    await assert.rejects(parcels.aggregate(stages).next(), { code: 292 });
+    await assert.rejects(parcels.aggregate(stages, { allowDiskUse: false }).next(), { code: 292 });
   }
   const client = await cluster.connect();
   await client

@@ -80,7 +80,7 @@ test('limits nesting, keys, batches and names', async () => {
   assert.equal((await insertRaw('small', Array(100_000).fill(BSON.serialize({})))).n, 100_000);
 });
 
-test('a sort above the memory limit is refused, and succeeds with a limit', async () => {
+test('a sort above the memory limit is refused without the disk, and succeeds with a limit', async () => {
   const parcels = await createShardedCollection(client, 'limits.sorted', { _id: 1 }, [{ _id: 60 }]);
   await parcels.insertMany(
     Array.from({ length: 120 }, (_, id) => ({
@@ -88,11 +88,11 @@ test('a sort above the memory limit is refused, and succeeds with a limit', asyn
       rank: (id * 7) % 120,
     })),
   );
-  await assert.rejects(parcels.find().sort({ rank: 1 }).allowDiskUse().toArray(), {
+  await assert.rejects(parcels.find().sort({ rank: 1 }).allowDiskUse(false).toArray(), {
     code: 292,
     message: /allowDiskUse/,
   });
-  const first = await parcels.find().sort({ rank: 1 }).limit(3).toArray();
+  const first = await parcels.find().sort({ rank: 1 }).allowDiskUse(false).limit(3).toArray();
   assert.deepEqual(
     first.map(({ rank }) => rank),
     [0, 1, 2],

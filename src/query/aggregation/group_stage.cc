@@ -7,6 +7,7 @@
 #include "query/aggregation/selection.h"
 #include "query/aggregation/stage.h"
 #include "query/expression/expression.h"
+#include "query/spill/external_sorter.h"
 
 namespace waybill::query {
 namespace {
@@ -27,56 +28,31 @@ struct GroupSpecification {
   bool merges_states = false;
 };
 
-// Emits groups in the order in which their keys first appeared.
+// Emits groups in the order in which their keys first appeared, or after a spill in key order.
 class GroupStage final : public Stage {
  public:
-  GroupStage(GroupSpecification specification, std::size_t memory_limit_bytes)
-      : specification_(std::move(specification)), memory_limit_bytes_(memory_limit_bytes) {}
+  GroupStage(GroupSpecification specification, const StageResources& resources)
+      : specification_(std::move(specification)),
+        memory_limit_bytes_(resources.memory_limit_bytes),
+        sorter_("$group", resources) {}
 
   Status push(DocumentView document) override {
     Value storage;
     ASSIGN_OR_RETURN(const ValueView key,
                      evaluate_expression(specification_.key, document, storage));
-    ASSIGN_OR_RETURN(Group* const found, find_group(replace_missing_key(key)));
-    Group& group = *found;
-    // Each accumulator may copy a whole document, so the limit is checked between them.
-    for (std::size_t index = 0;
-         index < group.accumulators.size() && memory_bytes_ <= memory_limit_bytes_; ++index) {
-      const GroupField& field = specification_.fields[index];
-      Accumulator& accumulator = *group.accumulators[index];
-      if (accumulator.is_saturated()) continue;
-      ASSIGN_OR_RETURN(const ValueView value, evaluate_expression(field.input, document, storage));
-      memory_bytes_ -= accumulator.get_memory_bytes();
-      RETURN_IF_ERROR(specification_.merges_states ? accumulator.merge_state(value)
-                                                   : accumulator.add_document(document, value));
-      memory_bytes_ += accumulator.get_memory_bytes();
-    }
-    return memory_bytes_ <= memory_limit_bytes_ ? Status()
-                                                : make_memory_error("$group", memory_limit_bytes_);
+    ASSIGN_OR_RETURN(Group* const group, find_group(replace_missing_key(key)));
+    RETURN_IF_ERROR(accumulate(*group, document, specification_.merges_states));
+    return memory_bytes_ <= memory_limit_bytes_ ? Status() : spill_groups();
   }
 
-  bool holds_documents() const override { return !groups_.empty(); }
+  bool holds_documents() const override { return !groups_.empty() || !sorter_.empty(); }
 
   Status flush_document() override {
-    if (flushed_count_ == 0) {
-      group_indexes_ = decltype(group_indexes_)();
-      std::string().swap(encoded_key_);
+    if (!sorter_.empty()) {
+      RETURN_IF_ERROR(spill_groups());
+      RETURN_IF_ERROR(merge_spilled_group());
     }
-    const Group group = std::move(groups_[flushed_count_++]);
-    if (flushed_count_ == groups_.size()) {
-      // Each of a pipeline's stages may hold up to the limit, so a finished one must hold nothing.
-      groups_ = decltype(groups_)();
-      memory_bytes_ = 0;
-    }
-    document::Builder result;
-    result.append_value("_id", group.key);
-    for (std::size_t index = 0; index < group.accumulators.size(); ++index) {
-      Accumulator& accumulator = *group.accumulators[index];
-      result.append_value(specification_.fields[index].name, specification_.emits_states
-                                                                 ? accumulator.get_state()
-                                                                 : accumulator.get_result());
-    }
-    return emit(DocumentView(result.finish()));
+    return emit(DocumentView(encode_group(take_group(), specification_.emits_states)));
   }
 
   bool is_saturated() const override { return false; }
@@ -84,12 +60,15 @@ class GroupStage final : public Stage {
     return specification_.key.kind != Expression::Kind::constant ||
            std::ranges::any_of(specification_.fields, &GroupField::reads_fields);
   }
-  std::size_t get_memory_bytes() const override { return memory_bytes_; }
+  std::size_t get_memory_bytes() const override {
+    return memory_bytes_ + sorter_.get_memory_bytes();
+  }
 
  private:
   struct Group {
     Value key;
     std::vector<std::unique_ptr<Accumulator>> accumulators;
+    std::size_t memory_bytes = 0;
   };
 
   ValueView replace_missing_key(ValueView key) const {
@@ -105,22 +84,109 @@ class GroupStage final : public Stage {
     document::append_key(encoded_key_, key);
     const auto [entry, is_new] = group_indexes_.try_emplace(encoded_key_, groups_.size());
     if (!is_new) return &groups_[entry->second];
+    return add_group(key);
+  }
+
+  Result<Group*> add_group(ValueView key) {
     Group& group = groups_.emplace_back(Group{Value(key)});
-    memory_bytes_ += sizeof(Group) + sizeof(*entry) + encoded_key_.size() + key.payload().size();
+    group.memory_bytes = sizeof(Group) + sizeof(decltype(group_indexes_)::value_type) +
+                         encoded_key_.size() + key.payload().size();
     for (const GroupField& field : specification_.fields) {
       ASSIGN_OR_RETURN(std::unique_ptr<Accumulator> accumulator, field.make_accumulator(key));
-      memory_bytes_ += group.accumulators.emplace_back(std::move(accumulator))->get_memory_bytes();
+      group.memory_bytes +=
+          group.accumulators.emplace_back(std::move(accumulator))->get_memory_bytes();
     }
+    memory_bytes_ += group.memory_bytes;
     return &group;
+  }
+
+  // With `is_state`, `document` is a result of encode_group with states.
+  Status accumulate(Group& group, DocumentView document, bool is_state) {
+    Value storage;
+    memory_bytes_ -= group.memory_bytes;
+    // Each accumulator may copy a whole document, so the limit is checked between them.
+    for (std::size_t index = 0;
+         index < group.accumulators.size() && group.memory_bytes <= memory_limit_bytes_; ++index) {
+      const GroupField& field = specification_.fields[index];
+      Accumulator& accumulator = *group.accumulators[index];
+      if (accumulator.is_saturated()) continue;
+      group.memory_bytes -= accumulator.get_memory_bytes();
+      if (is_state) {
+        RETURN_IF_ERROR(accumulator.merge_state(document.get(field.name)));
+      } else {
+        ASSIGN_OR_RETURN(const ValueView value,
+                         evaluate_expression(field.input, document, storage));
+        RETURN_IF_ERROR(accumulator.add_document(document, value));
+      }
+      group.memory_bytes += accumulator.get_memory_bytes();
+    }
+    memory_bytes_ += group.memory_bytes;
+    if (group.memory_bytes <= memory_limit_bytes_) return {};
+    return make_memory_error("one group of $group", memory_limit_bytes_);
+  }
+
+  std::string encode_group(const Group& group, bool has_states) const {
+    document::Builder result;
+    result.append_value("_id", group.key);
+    for (std::size_t index = 0; index < group.accumulators.size(); ++index) {
+      const Accumulator& accumulator = *group.accumulators[index];
+      result.append_value(specification_.fields[index].name,
+                          has_states ? accumulator.get_state() : accumulator.get_result());
+    }
+    return result.finish();
+  }
+
+  // Removes the first group. No push may follow until none remains.
+  Group take_group() {
+    if (taken_count_ == 0) {
+      group_indexes_ = decltype(group_indexes_)();
+      std::string().swap(encoded_key_);
+    }
+    Group group = std::move(groups_[taken_count_++]);
+    memory_bytes_ -= group.memory_bytes;
+    if (taken_count_ == groups_.size()) {
+      // Each of a pipeline's stages may hold up to the limit, so a finished one must hold nothing.
+      groups_ = decltype(groups_)();
+      taken_count_ = 0;
+    }
+    return group;
+  }
+
+  Status spill_groups() {
+    while (!groups_.empty()) {
+      const Group group = take_group();
+      RETURN_IF_ERROR(
+          sorter_.add_record(document::encode_key(group.key), encode_group(group, true)));
+    }
+    return sorter_.spill_records();
+  }
+
+  // Combines the states of the least key into the only element of groups_.
+  Status merge_spilled_group() {
+    std::string key;
+    while (!sorter_.empty()) {
+      ASSIGN_OR_RETURN(const SortRecord record, sorter_.peek_record());
+      if (groups_.empty()) {
+        key = record.key;
+        RETURN_IF_ERROR(add_group(DocumentView(record.value).get("_id")));
+      } else if (record.key != key) {
+        break;
+      }
+      RETURN_IF_ERROR(accumulate(groups_.front(), DocumentView(record.value), true));
+      RETURN_IF_ERROR(sorter_.pop_record());
+    }
+    return {};
   }
 
   GroupSpecification specification_;
   std::size_t memory_limit_bytes_;
   std::vector<Group> groups_;
-  std::size_t flushed_count_ = 0;
+  std::size_t taken_count_ = 0;
   absl::flat_hash_map<std::string, std::size_t> group_indexes_;
   std::string encoded_key_;
   std::size_t memory_bytes_ = 0;
+  // The states of spilled groups, by key and then in the order of their input.
+  ExternalSorter sorter_;
 };
 
 Status parse_group_key(ValueView key, const QueryContext& context,
@@ -181,7 +247,7 @@ Result<GroupField> parse_group_field(const Field& field, const QueryContext& con
 }  // namespace
 
 Result<StagePointer> parse_group_stage(const Field& stage, const QueryContext& context,
-                                       std::size_t memory_limit_bytes) {
+                                       const StageResources& resources) {
   if (!stage.value.is_document()) {
     return make_error(ErrorCode{15947}, "a group's fields must be specified in an object");
   }
@@ -197,13 +263,9 @@ Result<StagePointer> parse_group_stage(const Field& stage, const QueryContext& c
   if (stage.value.as_document().get("_id").is_missing()) {
     return make_error(ErrorCode{15955}, "a group specification must include an _id");
   }
-  if (specification.merges_states) {
+  if (specification.merges_states)
     specification.key = {.kind = Expression::Kind::field_path, .path = "_id"};
-    for (GroupField& field : specification.fields) {
-      field.input = {.kind = Expression::Kind::field_path, .path = field.name};
-    }
-  }
-  return std::make_unique<GroupStage>(std::move(specification), memory_limit_bytes);
+  return std::make_unique<GroupStage>(std::move(specification), resources);
 }
 
 }  // namespace waybill::query

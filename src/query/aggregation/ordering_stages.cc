@@ -1,14 +1,11 @@
 // $sort, and $sample, which is a sort by a random rank with a limit.
 
-#include <algorithm>
-#include <functional>
-#include <limits>
-
 #include "document/builder.h"
 #include "query/aggregation/stage.h"
 #include "query/arithmetic.h"
 #include "query/random.h"
 #include "query/sort.h"
+#include "query/spill/external_sorter.h"
 
 namespace waybill::query {
 namespace {
@@ -16,72 +13,45 @@ namespace {
 // Holds the documents with the least keys, and emits them in that order; ties keep input order.
 class OrderingStage : public Stage {
  public:
-  OrderingStage(std::optional<std::int64_t> needed_count, std::size_t memory_limit_bytes)
-      : needed_count_(static_cast<std::size_t>(
-            needed_count.value_or(std::numeric_limits<std::int64_t>::max()))),
-        memory_limit_bytes_(memory_limit_bytes) {}
+  OrderingStage(std::string_view name, std::optional<std::int64_t> needed_count,
+                const StageResources& resources)
+      : remaining_count_(needed_count ? static_cast<std::size_t>(*needed_count) : SIZE_MAX),
+        sorter_(std::in_place, name, resources, remaining_count_) {}
 
-  bool holds_documents() const override { return !entries_.empty(); }
+  bool holds_documents() const override { return sorter_ && !sorter_->empty(); }
 
   Status flush_document() override {
-    if (!std::exchange(is_flushing_, true))
-      std::ranges::sort(entries_, std::greater(), &Entry::key);
-    const Entry entry = std::move(entries_.back());
-    entries_.pop_back();
-    if (entries_.empty()) entries_.shrink_to_fit();
-    memory_bytes_ -= entry.get_size();
-    return emit(DocumentView(entry.document));
+    ASSIGN_OR_RETURN(const SortRecord record, sorter_->peek_record());
+    RETURN_IF_ERROR(emit(DocumentView(record.value)));
+    if (--remaining_count_ > 0 && !get_next().is_saturated()) return sorter_->pop_record();
+    sorter_.reset();
+    return {};
   }
   bool is_saturated() const override { return false; }
-  std::size_t get_memory_bytes() const override { return memory_bytes_; }
+  std::size_t get_memory_bytes() const override {
+    return sorter_ ? sorter_->get_memory_bytes() : 0;
+  }
 
  protected:
-  // Once it is full, entries_ is a heap with the greatest key at the front.
-  Status add_entry(std::string key, DocumentView document) {
-    append_big_endian(key, input_count_++);
-    const bool is_full = entries_.size() == needed_count_;
-    if (is_full) {
-      if (entries_.empty() || key > entries_.front().key) return {};
-      std::ranges::pop_heap(entries_, {}, &Entry::key);
-      memory_bytes_ -= entries_.back().get_size();
-      entries_.pop_back();
-    }
-    entries_.push_back({std::move(key), std::string(document.bytes())});
-    memory_bytes_ += entries_.back().get_size();
-    if (is_full) {
-      std::ranges::push_heap(entries_, {}, &Entry::key);
-    } else if (entries_.size() == needed_count_) {
-      std::ranges::make_heap(entries_, {}, &Entry::key);
-    }
-    if (memory_bytes_ <= memory_limit_bytes_) return {};
-    return make_memory_error("$sort or $sample", memory_limit_bytes_);
+  bool is_discarded(std::string_view key) const { return sorter_->is_discarded(key); }
+  Status add_entry(std::string_view key, DocumentView document) {
+    return sorter_->add_record(key, document.bytes());
   }
 
  private:
-  struct Entry {
-    std::string key;
-    std::string document;
-
-    std::size_t get_size() const { return sizeof(Entry) + key.size() + document.size(); }
-  };
-
-  std::size_t needed_count_;
-  std::size_t memory_limit_bytes_;
-  std::vector<Entry> entries_;
-  std::size_t memory_bytes_ = 0;
-  std::uint64_t input_count_ = 0;
-  // entries_ is in descending order.
-  bool is_flushing_ = false;
+  std::size_t remaining_count_;
+  // Absent once the needed documents have been emitted.
+  std::optional<ExternalSorter> sorter_;
 };
 
 class SortStage final : public OrderingStage {
  public:
-  SortStage(Sort sort, std::optional<std::int64_t> needed_count, std::size_t memory_limit_bytes)
-      : OrderingStage(needed_count, memory_limit_bytes), sort_(std::move(sort)) {}
+  SortStage(Sort sort, std::optional<std::int64_t> needed_count, const StageResources& resources)
+      : OrderingStage("$sort", needed_count, resources), sort_(std::move(sort)) {}
 
   Status push(DocumentView document) override {
-    ASSIGN_OR_RETURN(std::string key, sort_.get_sort_key(document));
-    return add_entry(std::move(key), document);
+    ASSIGN_OR_RETURN(const std::string key, sort_.get_sort_key(document));
+    return add_entry(key, document);
   }
 
  private:
@@ -91,8 +61,8 @@ class SortStage final : public OrderingStage {
 class SampleStage final : public OrderingStage {
  public:
   SampleStage(std::string_view name, std::int64_t size, std::uint64_t seed,
-              std::size_t memory_limit_bytes)
-      : OrderingStage(size, memory_limit_bytes),
+              const StageResources& resources)
+      : OrderingStage("$sample", size, resources),
         is_partial_(name == partial_sample_stage),
         is_merge_(name == merge_samples_stage),
         random_state_(seed) {}
@@ -107,12 +77,13 @@ class SampleStage final : public OrderingStage {
     // Batches can share a seed, so the rank also depends on the document.
     random_state_ = compute_checksum(document.get_first_field().value.payload(), random_state_);
     const Value rank = Value::make_double(draw_fraction(random_state_));
-    if (!is_partial_) return add_entry(document::encode_key(rank), document);
+    const std::string key = document::encode_key(rank);
+    if (!is_partial_ || is_discarded(key)) return add_entry(key, document);
     const std::string ranked = document::Builder()
                                    .append_value("rank", rank)
                                    .append_document("document", document)
                                    .finish();
-    return add_entry(document::encode_key(rank), DocumentView(ranked));
+    return add_entry(key, DocumentView(ranked));
   }
 
  private:
@@ -140,10 +111,10 @@ Result<std::int64_t> parse_sample_size(ValueView operand) {
 
 Result<StagePointer> parse_ordering_stage(const Field& stage, const QueryContext& context,
                                           std::optional<std::int64_t> needed_count,
-                                          std::size_t memory_limit_bytes) {
+                                          const StageResources& resources) {
   if (stage.name != "$sort") {
     ASSIGN_OR_RETURN(const std::int64_t size, parse_sample_size(stage.value));
-    return std::make_unique<SampleStage>(stage.name, size, context.random_seed, memory_limit_bytes);
+    return std::make_unique<SampleStage>(stage.name, size, context.random_seed, resources);
   }
   if (!stage.value.is_document()) {
     return make_error(ErrorCode{15973}, "the $sort key specification must be an object");
@@ -151,7 +122,7 @@ Result<StagePointer> parse_ordering_stage(const Field& stage, const QueryContext
   ASSIGN_OR_RETURN(Sort sort, Sort::compile(stage.value.as_document()));
   if (sort.empty())
     return make_error(ErrorCode{15976}, "$sort stage must have at least one sort key");
-  return std::make_unique<SortStage>(std::move(sort), needed_count, memory_limit_bytes);
+  return std::make_unique<SortStage>(std::move(sort), needed_count, resources);
 }
 
 }  // namespace waybill::query

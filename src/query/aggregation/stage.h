@@ -8,6 +8,7 @@
 
 #include "base/result.h"
 #include "query/query_context.h"
+#include "query/spill/stage_resources.h"
 #include "query/work_budget.h"
 
 namespace waybill::query {
@@ -70,8 +71,6 @@ using StagePointer = std::unique_ptr<Stage>;
 Result<std::vector<Field>> get_stage_fields(DocumentView stages);
 
 Error make_unknown_stage_error(std::string_view stage_name);
-// Returns the error of a stage that holds more than `limit_bytes`.
-Error make_memory_error(std::string_view stage_name, std::size_t limit_bytes);
 
 // The argument of $limit or $skip.
 Result<std::int64_t> parse_count_operand(const Field& stage);
@@ -82,13 +81,13 @@ Result<StagePointer> parse_streaming_stage(const Field& stage, const QueryContex
 
 // $group and its halves.
 Result<StagePointer> parse_group_stage(const Field& stage, const QueryContext& context,
-                                       std::size_t memory_limit_bytes);
+                                       const StageResources& resources);
 
 StagePointer make_merge_distinct_stage(std::size_t memory_limit_bytes);
 
 // $sort, $sample and its halves. A $sort keeps only its first `needed_count` documents, if given.
 Result<StagePointer> parse_ordering_stage(const Field& stage, const QueryContext& context,
                                           std::optional<std::int64_t> needed_count,
-                                          std::size_t memory_limit_bytes);
+                                          const StageResources& resources);
 
 }  // namespace waybill::query

@@ -1,6 +1,7 @@
 #include "query/aggregation/stage_list.h"
 
 #include "document/builder.h"
+#include "query/aggregation/bucket_stages.h"
 #include "query/aggregation/stage.h"
 
 namespace waybill::query {
@@ -47,7 +48,21 @@ Status expand_sort_by_count(ValueView operand, document::Builder& stages) {
   return {};
 }
 
+// The input of these stages is one empty document.
+void expand_documents(ValueView operand, document::Builder& stages) {
+  stages.begin_document("").begin_document("$replaceWith").begin_document("documents");
+  stages.begin_array("$concatArrays").append_value("", operand).end_nested();
+  stages.end_nested().end_nested().end_nested();
+  stages.begin_document("").append_string("$unwind", "$documents").end_nested();
+  stages.begin_document("").append_string("$replaceWith", "$documents").end_nested();
+}
+
 }  // namespace
+
+bool starts_with_documents(DocumentView stages) {
+  const ValueView first = stages.get_first_field().value;
+  return first.is_document() && first.as_document().get_first_field().name == "$documents";
+}
 
 Result<std::vector<Field>> get_stage_fields(DocumentView stages) {
   std::vector<Field> fields;
@@ -66,6 +81,13 @@ Result<std::vector<Field>> get_stage_fields(DocumentView stages) {
                     max_stage_count);
 }
 
+std::string encode_stages(std::span<const Field> stages) {
+  if (stages.empty()) return {};
+  document::Builder array = document::Builder::make_array();
+  for (const Field& stage : stages) array.begin_document("").append_field(stage).end_nested();
+  return array.finish();
+}
+
 Result<std::string> expand_stage_aliases(DocumentView stages) {
   ASSIGN_OR_RETURN(const std::vector<Field> fields, get_stage_fields(stages));
   document::Builder expanded = document::Builder::make_array();
@@ -74,6 +96,12 @@ Result<std::string> expand_stage_aliases(DocumentView stages) {
       RETURN_IF_ERROR(expand_count(stage.value, expanded));
     } else if (stage.name == "$sortByCount") {
       RETURN_IF_ERROR(expand_sort_by_count(stage.value, expanded));
+    } else if (stage.name == "$bucket") {
+      RETURN_IF_ERROR(expand_bucket(stage.value, expanded));
+    } else if (stage.name == "$documents") {
+      if (&stage != &fields.front())
+        return make_error(ErrorCode{40602}, "$documents is only valid as the first stage");
+      expand_documents(stage.value, expanded);
     } else {
       expanded.begin_document("").append_field(stage).end_nested();
     }

@@ -10,7 +10,13 @@
 
 namespace waybill::query {
 
-// Returns `stages` with $count and $sortByCount rewritten as the stages that define them.
+// Returns a BSON array, or no bytes if `stages` is empty.
+std::string encode_stages(std::span<const Field> stages);
+
+bool starts_with_documents(DocumentView stages);
+
+// Returns `stages` with $count, $sortByCount, $bucket and $documents rewritten as the stages that
+// define them.
 Result<std::string> expand_stage_aliases(DocumentView stages);
 
 // Returns how many input documents `stages` use, if they start with $skip and $limit stages that

@@ -7,6 +7,7 @@
 #include "query/cancellation_scope.h"
 #include "query/expression/expression.h"
 #include "query/matcher.h"
+#include "query/path_values.h"
 #include "query/work_budget.h"
 
 namespace waybill::query {
@@ -58,37 +59,6 @@ class CountingStage final : public Stage {
   std::int64_t remaining_count_;
 };
 
-// Copies `fields` with `value` at `path`, which leads only through documents. A missing value
-// removes the field.
-void write_with_value(DocumentView fields, std::string_view path, ValueView value,
-                      document::Builder& output) {
-  const auto [name, tail] = document::split_path(path);
-  std::string_view following = fields.get_element_bytes();
-  auto field = fields.begin();
-  while (field != fields.end() && field->name != name) ++field;
-  const bool exists = field != fields.end();
-  const std::size_t preceding_size =
-      exists ? static_cast<std::size_t>(field->get_bytes().data() - following.data())
-             : following.size();
-  output.append_element_bytes(following.substr(0, preceding_size));
-  following.remove_prefix(preceding_size + (exists ? field->get_bytes().size() : 0));
-  if (tail) {
-    const DocumentView nested =
-        field->value.is_document() ? field->value.as_document() : DocumentView();
-    write_with_value(nested, *tail, value, output.begin_document(name));
-    output.end_nested();
-  } else {
-    output.append_value(name, value);
-  }
-  output.append_element_bytes(following);
-}
-
-std::string replace_value(DocumentView document, std::string_view path, ValueView value) {
-  document::Builder output;
-  write_with_value(document, path, value, output);
-  return output.finish();
-}
-
 // Consecutive $unwind stages multiply, and a shard cannot suspend one document's expansion, so it
 // is limited. A small result is charged as min_unwound_document_bytes.
 constexpr std::uint64_t max_unwound_bytes = gibibyte;
@@ -123,7 +93,7 @@ class UnwindStage final : public Stage {
       if (document::has_path_prefix(options_.index_path, options_.path)) {
         return emit_with_index(document, document::null_value);
       }
-      return emit_with_index(DocumentView(replace_value(document, options_.path, {})),
+      return emit_with_index(DocumentView(replace_path_value(document, options_.path, {})),
                              document::null_value);
     }
     Expansion expansion{value.as_document().begin(), 0, get_unwound_bytes() + max_unwound_bytes};
@@ -174,7 +144,8 @@ class UnwindStage final : public Stage {
   Result<bool> emit_elements(DocumentView document, Expansion& expansion) {
     while (expansion.element != std::default_sentinel) {
       RETURN_IF_ERROR(CancellationScope::check_cancellation());
-      const std::string unwound = replace_value(document, options_.path, expansion.element->value);
+      const std::string unwound =
+          replace_path_value(document, options_.path, expansion.element->value);
       extend_work_budget(std::ssize(unwound));
       RETURN_IF_ERROR(emit_with_index(DocumentView(unwound), Value::make_int64(expansion.index++)));
       const std::size_t byte_count = std::max(unwound.size(), min_unwound_document_bytes);
@@ -191,7 +162,7 @@ class UnwindStage final : public Stage {
 
   Status emit_with_index(DocumentView document, ValueView index) {
     if (options_.index_path.empty()) return emit(document);
-    return emit(DocumentView(replace_value(document, options_.index_path, index)));
+    return emit(DocumentView(replace_path_value(document, options_.index_path, index)));
   }
 
   UnwindOptions options_;
@@ -205,31 +176,14 @@ class DistinctValuesStage final : public Stage {
  public:
   explicit DistinctValuesStage(std::string_view path) : path_(path) {}
 
-  Status push(DocumentView document) override { return emit_values(document.as_value(), path_); }
-
- private:
-  Status emit_values(ValueView value, std::optional<std::string_view> path) {
-    if (!path) {
-      if (!value.is_array()) return emit_value(value);
-      for (const Field& element : value.as_document()) RETURN_IF_ERROR(emit_value(element.value));
-      return {};
-    }
-    if (!value.is_container()) return {};
-    if (value.is_document() || document::parse_indexed_path(*path)) {
-      const auto [child, tail] = document::find_first_component(value.as_document(), *path);
-      return emit_values(child, tail);
-    }
-    for (const auto& [index, element] : value.as_document()) {
-      if (element.is_document()) RETURN_IF_ERROR(emit_values(element, path));
-    }
+  Status push(DocumentView document) override {
+    for (const ValueView value : list_leaf_values(document, path_))
+      RETURN_IF_ERROR(
+          emit(DocumentView(document::Builder().append_value("value", value).finish())));
     return {};
   }
 
-  Status emit_value(ValueView value) {
-    if (value.is_missing()) return {};
-    return emit(DocumentView(document::Builder().append_value("value", value).finish()));
-  }
-
+ private:
   std::string path_;
 };
 

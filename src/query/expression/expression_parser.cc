@@ -123,9 +123,10 @@ class ExpressionParser {
     if (name == "REMOVE") return Value();
     if (name == "NOW") return Value::make_date(pinned_context_.now_ms);
     if (name == "CLUSTER_TIME") return Value::make_timestamp(pinned_context_.cluster_time);
-    for (const auto& [candidate, value] : command_variables_) {
-      if (candidate == name) return value;
-    }
+    // The variables of a $lookup follow those of its parent, and hide them.
+    const auto found = std::find_if(command_variables_.rbegin(), command_variables_.rend(),
+                                    [&](const auto& variable) { return variable.first == name; });
+    if (found != command_variables_.rend()) return found->second;
     return make_error(ErrorCode{17276}, "Use of undefined variable: {}", name);
   }
 

@@ -134,14 +134,7 @@ Result<MatchNode> parse_comparison(MatchKind kind, std::string_view path, ValueV
 
 Result<MatchNode> make_regex_node(std::string_view path, std::string_view pattern,
                                   std::string_view options) {
-  ASSIGN_OR_RETURN(Regex regex, Regex::compile(pattern, options));
-  std::int64_t& remaining_bytes = WorkBudget::get_remaining().regex_bytes;
-  remaining_bytes -= static_cast<std::int64_t>(regex.get_memory_bytes());
-  if (remaining_bytes < 0) {
-    return make_error(ErrorCode::exceeded_memory_limit,
-                      "the compiled regular expressions of a query exceed {} bytes",
-                      WorkBudget::max_regex_bytes);
-  }
+  ASSIGN_OR_RETURN(Regex regex, Regex::compile_retained(pattern, options));
   return make_leaf(MatchKind::regex, path, {.regexes = {std::move(regex)}});
 }
 

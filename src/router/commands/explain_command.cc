@@ -112,7 +112,8 @@ void append_execution(Context& context, const QueryPlan& plan, const Statistics&
 Task<Status> explain_request(Context& context, bool includes_execution) {
   CO_ASSIGN_OR_RETURN(QueryPlan plan, co_await plan_request(context));
   plan.scan.set_explain(true);
-  ShardScan scan(context.services.runtime, plan.collection_name, plan.read, plan.scan);
+  const std::unique_ptr<ShardScan> owned_scan = co_await open_shard_scan(context, plan);
+  ShardScan& scan = *owned_scan;
   if (!includes_execution) CO_RETURN_IF_ERROR(co_await scan.fetch_plans(context));
   std::uint64_t returned_count = 0;
   while (includes_execution && !scan.is_exhausted()) {

@@ -200,7 +200,11 @@ Task<Status> run_aggregate(Context& context) {
   if (!input)
     CO_RETURN_IF_ERROR(auth::authorize(context, security::Privilege::read, request.database));
   CO_ASSIGN_OR_RETURN(const QueryPlan plan, co_await plan_aggregate(context, stages));
-  if (!has_collection && !input) {
+  if (!plan.reads_collection && (has_collection || input)) {
+    co_return make_error(ErrorCode::invalid_namespace,
+                         "$documents must be the first stage of {{aggregate: 1}}");
+  }
+  if (!has_collection && !input && plan.reads_collection) {
     co_return make_error(ErrorCode::invalid_namespace,
                          "{{aggregate: 1}} requires a stage that produces documents");
   }

@@ -1,16 +1,18 @@
 #include "router/read/query_plan.h"
 
 #include "document/json.h"
+#include "query/expression_bounds.h"
 #include "query/sort.h"
 #include "router/catalog/config_collections.h"
 #include "router/context.h"
 #include "router/dispatch/dispatcher.h"
 #include "router/evaluation.h"
 #include "router/protocol/namespace_name.h"
+#include "router/read/compile_stages.h"
 #include "router/read/let_variables.h"
 #include "router/read/local_scan.h"
-#include "router/read/pipeline_source.h"
 #include "router/read/shard_scan.h"
+#include "router/read/stage_sources.h"
 
 namespace waybill::router {
 namespace {
@@ -29,18 +31,8 @@ void set_let_variables(Context& context, DocumentView variables, QueryPlan& plan
   if (!bytes.empty()) plan.scan.set_let_variables(std::move(bytes));
 }
 
-// Returns `compile(stages, query context)` under the variables of `plan`.
-template <typename Compiled>
-Task<Result<Compiled>> compile_stages(Context& context, const QueryPlan& plan,
-                                      std::string_view stages, auto compile) {
-  return run_query_step(
-      context.services.runtime, stages.size() + plan.scan.let_variables().size(),
-      [compile, owned_stages = std::string(stages), variables = plan.scan.let_variables(),
-       base_context = context.make_query_context()] {
-        query::QueryContext query_context = base_context;
-        query_context.let_variables = DocumentView(variables);
-        return compile(DocumentView(owned_stages), query_context);
-      });
+bool read_disk_permission(Arguments& arguments) {
+  return arguments.get_value("allowDiskUse").is_nullish() || arguments.get_boolean("allowDiskUse");
 }
 
 bool may_contain_now(std::string_view bytes) {
@@ -55,13 +47,15 @@ bool may_use_now(const QueryPlan& plan) {
          may_contain_now(scan.let_variables());
 }
 
-void adopt_pipeline(query::PipelinePlan pipeline, QueryPlan& plan) {
-  plan.scan.set_filter(std::move(pipeline.filter));
-  plan.scan.set_sort(std::move(pipeline.sort));
-  plan.scan.set_limit(pipeline.limit.value_or(0));
-  plan.scan.set_stages(std::move(pipeline.shard_stages));
-  plan.router_stages = std::move(pipeline.router_stages);
-  plan.scan.set_uses_router_time(may_contain_now(plan.router_stages));
+// Lets the equalities of an $expr select shards and use indexes with arrays.
+Task<std::string> extend_filter(Context& context, const messages::ScanRequest& scan) {
+  return run_query_step(context.services.runtime,
+                        scan.filter().size() + scan.let_variables().size(),
+                        [filter = scan.filter(), variables = scan.let_variables(),
+                         query_context = context.make_query_context()]() mutable {
+                          query_context.let_variables = DocumentView(variables);
+                          return query::add_implied_equalities(DocumentView(filter), query_context);
+                        });
 }
 
 // Returns true if `order`, a sort or a hint, names $natural, and then checks it.
@@ -88,6 +82,17 @@ std::optional<std::uint64_t> read_count_limit(Arguments& arguments) {
 }
 
 }  // namespace
+
+void adopt_pipeline(query::PipelinePlan pipeline, QueryPlan& plan) {
+  plan.scan.set_filter(std::move(pipeline.filter));
+  plan.scan.set_projection(std::move(pipeline.projection));
+  plan.scan.set_sort(std::move(pipeline.sort));
+  plan.scan.set_limit(pipeline.limit.value_or(0));
+  plan.scan.set_stages(std::move(pipeline.shard_stages));
+  plan.router_stages = std::move(pipeline.router_stages);
+  plan.reads_collection = pipeline.reads_collection;
+  plan.scan.set_uses_router_time(may_contain_now(plan.router_stages));
+}
 
 DocumentView read_sort(Arguments& arguments) {
   const DocumentView sort = arguments.get_document("sort");
@@ -130,8 +135,8 @@ Result<QueryPlan> plan_find(Context& context) {
   arguments.refuse_fields({"min", "max"});
   arguments.refuse_booleans(
       {"tailable", "awaitData", "returnKey", "showRecordId", "allowPartialResults"});
-  // allowDiskUse is a permission that nothing uses, and MongoDB ignores oplogReplay too.
-  arguments.get_boolean("allowDiskUse");
+  plan.allows_disk_use = read_disk_permission(arguments);
+  // MongoDB ignores it too.
   arguments.get_boolean("oplogReplay");
   arguments.ignore_fields({"batchSize", "singleBatch", "noCursorTimeout"});
   RETURN_IF_ERROR(arguments.finish());
@@ -175,19 +180,28 @@ Task<Result<QueryPlan>> plan_aggregate(Context& context, DocumentView stages) {
   Arguments& arguments = context.request.arguments;
   QueryPlan plan = begin_plan(context.request);
   set_let_variables(context, arguments.get_document("let"), plan);
-  arguments.get_boolean("allowDiskUse");
+  plan.allows_disk_use = read_disk_permission(arguments);
   arguments.get_boolean_or_number("bypassDocumentValidation");
   arguments.ignore_fields({"pipeline", "cursor", "explain"});
   CO_RETURN_IF_ERROR(arguments.finish());
-  CO_ASSIGN_OR_RETURN(query::PipelinePlan pipeline,
-                      co_await compile_stages<query::PipelinePlan>(context, plan, stages.bytes(),
-                                                                   query::split_pipeline));
+  CO_ASSIGN_OR_RETURN(query::PipelinePlan pipeline, co_await compile_stages<query::PipelinePlan>(
+                                                        context, plan.scan.let_variables(),
+                                                        stages.bytes(), query::split_pipeline));
   adopt_pipeline(std::move(pipeline), plan);
   co_return plan;
 }
 
+Task<std::unique_ptr<ShardScan>> open_shard_scan(Context& context, const QueryPlan& plan) {
+  messages::ScanRequest scan = plan.scan;
+  if (scan.filter().size() <= max_inline_bytes && scan.filter().find("$expr") != std::string::npos)
+    scan.set_filter(co_await extend_filter(context, scan));
+  co_return std::make_unique<ShardScan>(context.services.runtime, plan.collection_name, plan.read,
+                                        std::move(scan), plan.allows_disk_use);
+}
+
 Task<Result<std::unique_ptr<DocumentSource>>> open_source(
     Context& context, const QueryPlan& plan, std::optional<std::vector<std::string>> input) {
+  if (!plan.reads_collection) input = {std::string(DocumentView().bytes())};
   if (!input && is_config_collection(plan.collection_name)) {
     CO_ASSIGN_OR_RETURN(input, co_await read_config_collection(context, plan.collection_name,
                                                                DocumentView(plan.scan.filter())));
@@ -199,18 +213,13 @@ Task<Result<std::unique_ptr<DocumentSource>>> open_source(
       CO_RETURN_IF_ERROR(co_await confirm_command_time(context));
     source = std::make_unique<LocalScan>(plan.scan, std::move(*input));
   } else {
-    source = std::make_unique<ShardScan>(context.services.runtime, plan.collection_name, plan.read,
-                                         plan.scan);
+    source = co_await open_shard_scan(context, plan);
   }
   if (plan.router_stages.empty()) co_return source;
-  const auto compile = [memory_bytes = context.services.options.query_memory_bytes](
-                           DocumentView stages, const query::QueryContext& query_context) {
-    return query::Pipeline::compile(stages, query_context, memory_bytes);
-  };
-  CO_ASSIGN_OR_RETURN(query::Pipeline pipeline, co_await compile_stages<query::Pipeline>(
-                                                    context, plan, plan.router_stages, compile));
-  co_return std::make_unique<PipelineSource>(context.services.runtime, std::move(source),
-                                             std::move(pipeline), plan.router_stages.size());
+  const QueryScope scope{plan.collection_name.substr(0, plan.collection_name.find('.')), plan.read,
+                         plan.scan.let_variables(), plan.allows_disk_use};
+  co_return co_await open_stages(context, scope, std::move(source),
+                                 DocumentView(plan.router_stages));
 }
 
 }  // namespace waybill::router

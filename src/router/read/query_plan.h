@@ -12,6 +12,8 @@
 
 namespace waybill::router {
 
+class ShardScan;
+
 // A find, count, distinct or aggregate command as a scan followed by steps on the router.
 struct QueryPlan {
   std::string collection_name;
@@ -21,6 +23,9 @@ struct QueryPlan {
   messages::ScanRequest scan;
   // A BSON array, or no bytes.
   std::string router_stages;
+  // See query::PipelinePlan.
+  bool reads_collection = true;
+  bool allows_disk_use = true;
   // Applied last.
   std::uint64_t skip = 0;
   std::optional<std::uint64_t> limit;
@@ -35,10 +40,16 @@ Result<QueryPlan> plan_distinct(Context& context);
 // `stages` is the pipeline without a leading stage that produces documents.
 Task<Result<QueryPlan>> plan_aggregate(Context& context, DocumentView stages);
 
+// Sets the scan and the router's stages.
+void adopt_pipeline(query::PipelinePlan pipeline, QueryPlan& plan);
+
 // Reads the argument `hint` and returns {hint: <value>}, or no bytes.
 std::string read_hint(Arguments& arguments);
 // Reads the argument `sort`.
 DocumentView read_sort(Arguments& arguments);
+
+// Returns the plan's scan of its collection, without the router's stages.
+Task<std::unique_ptr<ShardScan>> open_shard_scan(Context& context, const QueryPlan& plan);
 
 // Returns the source of the plan's documents, before skip and limit. `input` replaces the
 // collection's documents if it is set.

@@ -6,18 +6,28 @@
 #include "query/projection.h"
 #include "query/sort.h"
 #include "router/evaluation.h"
+#include "router/read/compile_stages.h"
 #include "router/read/entry_changes.h"
 #include "router/read/local_scan.h"
+#include "router/read/spilled_sort.h"
 
 namespace waybill::router {
+namespace {
+
+// A batch has this many more documents for each such size of its filter.
+constexpr std::size_t min_long_filter_bytes = 2 * kibibyte;
+constexpr std::size_t long_filter_documents = 256;
+
+}  // namespace
 
 ShardScan::ShardScan(Runtime& runtime, std::string collection_name, ReadSettings read,
-                     messages::ScanRequest scan)
+                     messages::ScanRequest scan, bool allows_disk_use)
     : runtime_(runtime),
       collection_name_(std::move(collection_name)),
       read_(read),
       scan_(std::move(scan)),
-      filter_(std::exchange(*scan_.mutable_filter(), {})) {
+      filter_(std::exchange(*scan_.mutable_filter(), {})),
+      allows_disk_use_(allows_disk_use) {
   scan_.set_tracks_position(true);
   // Random, so that no stored document has this field.
   if (!scan_.projection().empty())
@@ -42,12 +52,14 @@ ShardScan::~ShardScan() {
 }
 
 bool ShardScan::is_exhausted() const {
-  return is_planned_ && ((streams_.empty() && windows_.empty()) ||
-                         (scan_.limit() > 0 && returned_count_ >= scan_.limit()));
+  return is_planned_ &&
+         ((streams_.empty() && windows_.empty() && (!spilled_sort_ || spilled_sort_->empty())) ||
+          has_reached_limit());
 }
 
 std::size_t ShardScan::get_buffered_bytes() const {
   std::size_t bytes = filter_.size() + windows_.get_bytes();
+  if (spilled_sort_) bytes += spilled_sort_->get_memory_bytes();
   for (const ScanStream& stream : streams_) {
     bytes += stream.buffer.get_bytes() + (stream.position ? stream.position->ByteSizeLong() : 0);
   }
@@ -60,11 +72,23 @@ Task<Status> ShardScan::fetch_documents(Context& context, std::size_t requested_
   Dispatcher dispatcher(context, collection_name_);
   while (needs_round()) {
     CO_RETURN_IF_ERROR(co_await advance_streams(context, dispatcher, requested_count));
-    if (is_ordered_) CO_RETURN_IF_ERROR(co_await sort_buffers(context));
+    if (is_ordered_ && !spilled_sort_) CO_RETURN_IF_ERROR(co_await sort_buffers(context));
+    if (!spilled_sort_) continue;
+    CO_RETURN_IF_ERROR(co_await spill_buffers(context));
   }
   // An unordered scan returns the documents of one shard even if the call to another has failed.
   dispatcher.skip_retry();
-  move_documents(context.services.options.scan_round_bytes, output);
+  const std::size_t max_bytes = context.services.options.scan_round_bytes;
+  if (!spilled_sort_) {
+    move_documents(max_bytes, output);
+    co_return {};
+  }
+  streams_.clear();
+  CO_ASSIGN_OR_RETURN(std::vector<std::string> documents,
+                      co_await spilled_sort_->take_documents(context, max_bytes));
+  for (std::string& document : documents) {
+    if (!has_reached_limit()) return_documents(std::move(document), output);
+  }
   co_return {};
 }
 
@@ -127,6 +151,7 @@ Task<Status> ShardScan::advance_streams(Context& context, Dispatcher& dispatcher
 Task<Status> ShardScan::plan_windows(Context& context) {
   is_planned_ = true;
   streams_.clear();
+  spilled_sort_.reset();
   statistics_.clear();
   windows_ = {};
   if (!view_.exists()) {
@@ -221,6 +246,9 @@ Task<Status> ShardScan::run_round(Context& context, Dispatcher& dispatcher,
   const auto stream_count =
       static_cast<std::size_t>(std::ranges::count(streams_, false, &ScanStream::is_complete));
   if (stream_count == 0) co_return {};
+  // A shard plans each batch again, so a long filter needs long batches for a linear cost.
+  if (requested_count > 0 && !can_omit_filter_)
+    requested_count += get_window_filter().size() / min_long_filter_bytes * long_filter_documents;
   const BatchLimits limits{
       static_cast<std::uint32_t>(
           std::min<std::size_t>(requested_count, std::numeric_limits<std::uint32_t>::max())),
@@ -265,7 +293,8 @@ messages::ScanRequest ShardScan::make_request(const Dispatcher& dispatcher,
   if (windows_.is_divided()) request.set_hint(KeyWindows::make_key_order_hint());
   request.set_is_filter_implied(windows_.is_exact());
   // The documents of a sole stream need no sort keys: they precede those of its successors.
-  request.set_packs_documents(allows_packing_ && (!is_ordered_ || streams_.size() == 1));
+  request.set_packs_documents(allows_packing_ && !spilled_sort_ &&
+                              (!is_ordered_ || streams_.size() == 1));
   copy_intervals(stream.part.intervals, *request.mutable_intervals());
   request.set_restrict_to_owned(stream.part.owned_intervals != nullptr);
   if (stream.position) *request.mutable_position() = *stream.position;
@@ -323,7 +352,8 @@ Task<> ShardScan::accept_batch(ScanStream& stream, messages::ScanReply& reply) {
   }
   if (!scan_.explain()) co_return;
   ShardStatistics& statistics = statistics_[stream.part.shard];
-  statistics.plan = reply.plan();
+  // Only the first batch reports how the plan was selected.
+  if (statistics.plan.empty()) statistics.plan = reply.plan();
   statistics.returned_count += reply.documents_size();
   statistics.examined_keys += reply.examined_keys();
   statistics.examined_documents += reply.examined_documents();
@@ -398,18 +428,26 @@ Task<Status> ShardScan::sort_buffers(Context& context) {
     if (ScanStream* const stream = combine_buffers()) co_await sort_buffer(*stream);
   }
   if (get_buffered_bytes() > context.services.options.query_memory_bytes) {
-    co_return make_error(ErrorCode::query_memory_limit_exceeded,
-                         "Sort exceeded memory limit of {} bytes, and allowDiskUse is not "
-                         "supported; add an index or a limit",
-                         context.services.options.query_memory_bytes);
+    spilled_sort_ = std::make_unique<SpilledSort>(
+        runtime_, get_stage_resources(context, allows_disk_use_), limit);
   }
+  co_return context.query_memory.raise_charge(get_buffered_bytes());
+}
+
+Task<Status> ShardScan::spill_buffers(Context& context) {
+  std::vector<ScanBuffer> buffers;
+  for (ScanStream& stream : streams_) {
+    buffers.push_back(std::exchange(stream.buffer, {}));
+    stream.needs_sort = false;
+  }
+  CO_RETURN_IF_ERROR(co_await spilled_sort_->add_documents(context, std::move(buffers)));
   co_return context.query_memory.raise_charge(get_buffered_bytes());
 }
 
 // `documents` is one document or a packed batch, which may exceed the limit.
 void ShardScan::return_documents(std::string documents, std::vector<std::string>& output) {
   std::size_t byte_count = 0;
-  while (byte_count < documents.size() && !is_exhausted()) {
+  while (byte_count < documents.size() && !has_reached_limit()) {
     byte_count += get_first_document(std::string_view(documents).substr(byte_count)).size();
     ++returned_count_;
   }

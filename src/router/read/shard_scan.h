@@ -10,6 +10,8 @@
 
 namespace waybill::router {
 
+class SpilledSort;
+
 // Reads the matching documents of a collection from its shards, merged in sort order. All progress
 // is kept here, so the scan survives migrations and failovers. It fails with query_plan_killed if
 // the collection is dropped or re-keyed after it has returned a document.
@@ -26,7 +28,7 @@ class ShardScan final : public DocumentSource {
 
   // `scan` has only the fields that QueryPlan::scan has.
   ShardScan(Runtime& runtime, std::string collection_name, ReadSettings read,
-            messages::ScanRequest scan);
+            messages::ScanRequest scan, bool allows_disk_use);
   ~ShardScan() override;
 
   Task<Status> fetch_documents(Context& context, std::size_t requested_count,
@@ -47,6 +49,7 @@ class ShardScan final : public DocumentSource {
     std::uint32_t max_bytes = 0;
   };
 
+  bool has_reached_limit() const { return scan_.limit() > 0 && returned_count_ >= scan_.limit(); }
   bool needs_round() const;
   bool needs_window() const;
   // Brings the streams up to the current routing table, then asks each that needs it for a batch.
@@ -74,6 +77,8 @@ class ShardScan final : public DocumentSource {
   // Moves the documents that a merge does not need in their own stream into one, and returns it.
   ScanStream* combine_buffers();
   Task<Status> sort_buffers(Context& context);
+  // Moves every buffered document to spilled_sort_.
+  Task<Status> spill_buffers(Context& context);
   void move_documents(std::size_t max_bytes, std::vector<std::string>& output);
 
   Runtime& runtime_;
@@ -89,6 +94,7 @@ class ShardScan final : public DocumentSource {
   // Some stream has needed a sort on the router, so query_memory_bytes limits the buffers.
   bool has_unsorted_stream_ = false;
   bool allows_packing_ = false;
+  bool allows_disk_use_;
   // The direction in which key order is the requested one, if there is one.
   std::optional<document::Direction> key_direction_;
   // Those not yet opened. The streams belong to the last one that was.
@@ -101,6 +107,8 @@ class ShardScan final : public DocumentSource {
   // Each interval is one document key, which a GetRequest reads from the shard's cache.
   bool reads_by_key_ = false;
   std::vector<ScanStream> streams_;
+  // Set once the buffers have exceeded their memory. It then receives all remaining documents.
+  std::unique_ptr<SpilledSort> spilled_sort_;
   std::uint64_t returned_count_ = 0;
   std::map<ShardId, ShardStatistics> statistics_;
 };

@@ -4,7 +4,7 @@
 
 #include "document/json.h"
 #include "query/work_budget.h"
-#include "shard/index/index_planner.h"
+#include "shard/index/candidate_plans.h"
 
 namespace waybill::shard {
 namespace {
@@ -27,35 +27,12 @@ bool is_usable(const Index& index, const PlanRequest& request) {
          std::ranges::count(request.unusable_index_ids, index.get_id()) == 0;
 }
 
+// Returns the merged plan of `index` if there is one, and otherwise its ordinary plan.
 ScoredPlan plan_index(const IndexPlanner& planner, const Index& index, const PlanRequest& request) {
-  std::optional<ScoredPlan> plan;
-  if (request.allows_merge) plan = planner.plan_merged_scan(index);
-  return plan ? *std::move(plan) : planner.plan_index_scan(index);
-}
-
-// Returns `best`, or the plan of an index with a higher score.
-ScoredPlan select_best_plan(const IndexPlanner& planner, ScoredPlan best,
-                            std::span<const Index> indexes,
-                            std::span<const std::uint64_t> uncommitted_ids,
-                            const PlanRequest& request) {
-  // Each index on the field of a long $in encodes all of its values again, with the same
-  // selectivity.
-  constexpr std::size_t max_rejected_interval_count = 10 * query::max_combination_count;
-  std::size_t rejected_interval_count = 0;
-  for (const Index& index : indexes) {
-    if (!query::WorkBudget::charge_attempt(0) ||
-        rejected_interval_count >= max_rejected_interval_count)
-      break;
-    if (std::ranges::count(uncommitted_ids, index.get_id()) > 0) continue;
-    if (!is_usable(index, request) || !planner.is_index_complete(index)) continue;
-    ScoredPlan candidate = plan_index(planner, index, request);
-    if (candidate.score > best.score) {
-      best = std::move(candidate);
-    } else {
-      rejected_interval_count += candidate.plan.intervals.size();
-    }
-  }
-  return best;
+  ScoredPlan plan = planner.plan_index_scan(index);
+  if (plan.plan.is_sorted) return plan;
+  std::optional<ScoredPlan> merged = planner.plan_merged_scan(index, request.merge_policy);
+  return merged ? *std::move(merged) : std::move(plan);
 }
 
 }  // namespace
@@ -117,78 +94,80 @@ Result<const Index*> IndexSet::find_restricting_index(const PlanRequest& request
   return specification.is_sparse || !specification.partial_filter.empty() ? index : nullptr;
 }
 
-Result<ScanPlan> IndexSet::plan_scan(const PlanRequest& request) const {
+std::vector<const Index*> IndexSet::list_eligible_indexes(const PlanRequest& request) const {
+  std::vector<const Index*> indexes;
+  for (const Index& index : indexes_) {
+    if (is_usable(index, request) && std::ranges::count(uncommitted_ids_, index.get_id()) == 0)
+      indexes.push_back(&index);
+  }
+  return indexes;
+}
+
+Result<std::vector<ScanPlan>> IndexSet::list_plans(const PlanRequest& request) const {
   if (request.requires_key_order) {
-    ASSIGN_OR_RETURN(ScanPlan plan, plan_scan({.filter = request.filter,
-                                               .unusable_index_ids = request.unusable_index_ids,
-                                               .required_index_id = 0}));
-    ASSIGN_OR_RETURN(plan.restricting_index, find_restricting_index(request));
-    return plan;
+    ASSIGN_OR_RETURN(std::vector<ScanPlan> plans,
+                     list_plans({.filter = request.filter,
+                                 .unusable_index_ids = request.unusable_index_ids,
+                                 .required_index_id = 0,
+                                 .compiled_filter = request.compiled_filter}));
+    ASSIGN_OR_RETURN(plans.front().restricting_index, find_restricting_index(request));
+    return plans;
   }
   const query::WorkBudget budget;
   ASSIGN_OR_RETURN(const query::Sort sort, query::Sort::compile(request.sort));
   const bool needs_filter = !indexes_.empty() || request.explain || !sort.empty();
-  ASSIGN_OR_RETURN(
-      const query::MatchNode filter,
-      query::parse_filter_for_planning(needs_filter ? request.filter : DocumentView()));
-  const IndexPlanner planner(filter, sort);
-  // A router sends each window of keys with this hint.
-  ScoredPlan best =
-      planner.plan_key_scan(pattern_, is_natural_hint(request.hint), request.allows_reversal);
-  const bool has_key_bounds = best.score.selectivity > 0 || best.score.provides_sort;
+  const bool has_compiled_filter = needs_filter && request.compiled_filter != nullptr;
+  ASSIGN_OR_RETURN(const query::MatchNode parsed_filter,
+                   query::parse_filter_for_planning(
+                       needs_filter && !has_compiled_filter ? request.filter : DocumentView()));
+  const IndexPlanner planner(has_compiled_filter ? *request.compiled_filter : parsed_filter, sort,
+                             request);
+  const Index* index = nullptr;
   if (request.required_index_id.value_or(0) != 0) {
-    const auto index = std::ranges::find(indexes_, *request.required_index_id, &Index::get_id);
-    if (index == indexes_.end()) {
+    const auto found = std::ranges::find(indexes_, *request.required_index_id, &Index::get_id);
+    if (found == indexes_.end()) {
       return make_error(ErrorCode::query_plan_killed, "the index of this scan was dropped");
     }
-    best = plan_index(planner, *index, request);
+    index = &*found;
   } else if (!request.required_index_id && has_hint(request.hint)) {
-    ASSIGN_OR_RETURN(const Index* const index, resolve_hint(request));
-    if (index != nullptr) best = plan_index(planner, *index, request);
-  } else if (!request.required_index_id && request.sort.get("$natural").is_missing()) {
-    best = select_best_plan(planner, std::move(best), indexes_, uncommitted_ids_, request);
+    ASSIGN_OR_RETURN(index, resolve_hint(request));
   }
-  if (best.plan.index == nullptr && best.score.selectivity == 0 && !has_hint(request.hint)) {
-    best.plan.branches = plan_branches(filter, request);
-  }
-  if (request.explain) best.plan.explanation = explain_plan(best.plan, has_key_bounds);
-  return std::move(best.plan);
-}
-
-std::vector<ScanPlan> IndexSet::plan_branches(const query::MatchNode& filter,
-                                              const PlanRequest& request) const {
-  const query::Sort no_sort;
-  const std::size_t branch_limit = get_branch_limit(filter, query::max_combination_count);
-  for (const query::MatchNode& predicate : query::get_conjuncts(filter)) {
-    if (predicate.kind != query::MatchKind::any_of || indexes_.empty()) continue;
-    std::vector<ScanPlan> branches;
-    for (const query::MatchNode& branch : predicate.children) {
-      const IndexPlanner planner(branch, no_sort, branch_limit);
-      ScoredPlan best = select_best_plan(planner, planner.plan_key_scan(pattern_), indexes_,
-                                         uncommitted_ids_, request);
-      if (best.score.selectivity == 0) break;
-      branches.push_back(std::move(best.plan));
-    }
-    if (branches.size() == predicate.children.size() &&
-        std::ranges::any_of(branches, &ScanPlan::index)) {
-      return branches;
+  std::vector<ScanPlan> plans;
+  if (index != nullptr) {
+    plans.push_back(plan_index(planner, *index, request).plan);
+  } else {
+    // A router sends each window of keys with this hint.
+    ScoredPlan key_scan =
+        planner.plan_key_scan(pattern_, is_natural_hint(request.hint), request.allows_reversal);
+    if (has_hint(request.hint) || indexes_.empty()) {
+      plans.push_back(std::move(key_scan.plan));
+    } else {
+      const bool keeps_key_order =
+          request.required_index_id || !request.sort.get("$natural").is_missing();
+      plans = list_candidate_plans({planner, request, pattern_, list_eligible_indexes(request)},
+                                   std::move(key_scan), keeps_key_order);
     }
   }
-  return {};
+  for (ScanPlan& plan : plans) {
+    if (request.explain) plan.explanation = explain_plan(plan, !sort.empty());
+  }
+  return plans;
 }
 
 void IndexSet::explain_index(const ScanPlan& plan, document::Builder& stage) const {
   const IndexSpecification index = plan.index != nullptr ? plan.index->get_specification()
                                                          : query::make_shard_key_index(pattern_);
-  stage.append_string("stage", "IXSCAN")
+  stage.append_string("stage", plan.distinct_field_count > 0 ? "DISTINCT_SCAN" : "IXSCAN")
       .append_document("keyPattern", index.get_key_pattern())
       .append_string("indexName", index.name);
+  if (!plan.merged_prefixes.empty())
+    stage.append_integer("mergedRanges", std::ssize(plan.merged_prefixes) + 1);
 }
 
-std::string IndexSet::explain_plan(const ScanPlan& plan, bool has_key_bounds) const {
+std::string IndexSet::explain_plan(const ScanPlan& plan, bool has_sort) const {
   document::Builder stage;
   if (!plan.is_sorted) stage.append_string("stage", "SORT").begin_document("inputStage");
-  const bool uses_index = plan.index != nullptr || has_key_bounds || !plan.branches.empty();
+  const bool uses_index = plan.index != nullptr || plan.is_bounded || (has_sort && plan.is_sorted);
   if (uses_index) stage.append_string("stage", "FETCH").begin_document("inputStage");
   if (!plan.branches.empty()) {
     stage.append_string("stage", "OR").begin_array("inputStages");

@@ -13,6 +13,8 @@
 #include "query/matcher.h"
 #include "query/sort.h"
 #include "shard/index/array_comparison.h"
+#include "shard/index/key_predicates.h"
+#include "shard/index/merged_entries.h"
 
 namespace waybill::shard {
 namespace {
@@ -34,8 +36,8 @@ IndexSet compile_indexes(const std::vector<std::string>& specifications) {
 std::string get_chosen_name(const IndexSet& indexes, std::string_view filter,
                             std::string_view sort = "{}") {
   const ScanPlan plan =
-      indexes.plan_scan({DocumentView(make_document(filter)), DocumentView(make_document(sort))})
-          .value();
+      indexes.list_plans({DocumentView(make_document(filter)), DocumentView(make_document(sort))})
+          ->front();
   return plan.index == nullptr ? "none" : plan.index->get_specification().name;
 }
 
@@ -55,11 +57,41 @@ TEST(IndexSetTest, ChoosesByBoundsThenBySort) {
   EXPECT_EQ(get_chosen_name(indexes, "{'p': 1, 'q': {'$gte': 5}}"), "none");
 }
 
+TEST(IndexSetTest, ListsOnlyPlansThatCanBeTheCheapest) {
+  const IndexSet indexes =
+      compile_indexes({"{'key': {'a': 1}, 'name': 'a'}", "{'key': {'b': 1}, 'name': 'b'}",
+                       "{'key': {'c': 1, 'b': 1}, 'name': 'cb'}"});
+  const auto list_names = [&](std::string_view filter, std::string_view sort, std::uint64_t limit) {
+    std::vector<std::string> names;
+    const std::vector<ScanPlan> plans =
+        indexes
+            .list_plans({.filter = DocumentView(make_document(filter)),
+                         .sort = DocumentView(make_document(sort)),
+                         .merge_policy = MergePolicy::all,
+                         .limit = limit})
+            .value();
+    for (const ScanPlan& plan : plans) {
+      names.push_back(plan.index != nullptr ? plan.index->get_specification().name
+                                            : fmt::format("keys{}", plan.branches.size()));
+      if (plan.is_merged) names.back() += "+merge";
+    }
+    return fmt::to_string(fmt::join(names, " "));
+  };
+  EXPECT_EQ(list_names("{'a': 1, 'b': {'$gt': 1}}", "{}", 0), "a b");
+  EXPECT_EQ(list_names("{'a': 1, '_id': 1}", "{}", 0), "keys0");
+  EXPECT_EQ(list_names("{'a': 1}", "{'b': 1}", 0), "a");
+  EXPECT_EQ(list_names("{'a': 1}", "{'b': 1}", 5), "a b");
+  EXPECT_EQ(list_names("{'a': 1}", "{'_id': 1}", 5), "a keys0");
+  EXPECT_EQ(list_names("{'c': {'$in': [1, 2]}}", "{'b': -1}", 5), "cb+merge");
+  EXPECT_EQ(list_names("{'$or': [{'b': {'$lt': 1}}, {'b': 1}]}", "{'b': -1}", 5), "b+merge");
+  EXPECT_EQ(list_names("{'c': 1, '$or': [{'a': 1}, {'b': 1}]}", "{}", 0), "cb keys2");
+}
+
 TEST(IndexSetTest, PlansAnOrOnlyIfEveryBranchHasBounds) {
   const IndexSet indexes = compile_indexes(
       {"{'key': {'a': 1}, 'name': 'a'}", "{'key': {'s': 1}, 'name': 's', 'sparse': true}"});
   const auto count_branches = [&](std::string_view filter) {
-    return indexes.plan_scan({DocumentView(make_document(filter))})->branches.size();
+    return indexes.list_plans({DocumentView(make_document(filter))})->front().branches.size();
   };
   EXPECT_EQ(count_branches("{'$or': [{'_id': 1}, {'a': 1}, {'s': 1}], 'b': 1}"), 3);
   EXPECT_EQ(count_branches("{'$or': [{'_id': 1}, {'b': 1}]}"), 0);
@@ -74,7 +106,7 @@ TEST(IndexSetTest, DoesNotRepeatALongValueInManyIntervals) {
     const std::string filter =
         make_document(fmt::format("{{'a': '{}', 'b': {{'$in': [{}]}}}}",
                                   std::string(text_bytes, 'x'), fmt::join(values, ",")));
-    return indexes.plan_scan({DocumentView(filter)})->intervals.size();
+    return indexes.list_plans({DocumentView(filter)})->front().intervals.size();
   };
   EXPECT_EQ(count_intervals(40), values.size());
   EXPECT_EQ(count_intervals(10'000), 1);
@@ -190,13 +222,22 @@ class IndexScanTest : public testing::TestWithParam<const char*> {
     const std::string comparison =
         fmt::format("'{}': {}", choose({"$eq", "$eq", "$gt", "$gte", "$lt", "$lte", "$ne"}),
                     generate_value(true, 1));
-    if (depth == 0 && random_() % 6 == 0) {
-      return fmt::format("{{'$or': [{}, {}]}}", generate_predicate(1), generate_predicate(1));
+    if (depth < 2 && random_() % 4 == 0) {
+      return fmt::format("{{'{}': [{}, {}]}}", choose({"$or", "$or", "$and"}),
+                         generate_predicate(depth + 1), generate_predicate(depth + 1));
     }
-    const std::string condition =
-        choose({comparison, comparison, comparison, "'$exists': true", "'$in': [null, 2]",
-                "'$regex': '^a', '$options': ''", fmt::format("'$elemMatch': {{{}}}", comparison),
-                fmt::format("'$elemMatch': {{'x': {{{}}}}}", comparison)});
+    if (random_() % 6 == 0) {
+      const std::string field = fmt::format("'${}'", path);
+      const std::string value = generate_value(true, 1);
+      return fmt::format("{{'$expr': {{'{}': [{}]}}}}",
+                         choose({"$eq", "$gt", "$gte", "$lt", "$lte"}),
+                         choose({field + ", " + value, value + ", " + field}));
+    }
+    const std::string condition = choose(
+        {comparison, comparison, comparison, "'$exists': true", "'$in': [null, 2]",
+         "'$in': [1, 'ab', 3]", "'$nin': [null, 2]", "'$mod': [2, 0]", "'$not': {'$regex': 'b$'}",
+         "'$regex': '^a', '$options': ''", fmt::format("'$elemMatch': {{{}}}", comparison),
+         fmt::format("'$elemMatch': {{'x': {{{}}}}}", comparison)});
     return fmt::format("{{'{}': {{{}}}}}", path, condition);
   }
 
@@ -219,7 +260,12 @@ class IndexScanTest : public testing::TestWithParam<const char*> {
 
   // Returns the positions of the scanned documents, each at its first entry.
   std::vector<std::size_t> scan_entries(const ScanPlan& plan, bool is_multikey) const {
-    std::vector<std::pair<std::string, std::size_t>> entries(entries_.begin(), entries_.end());
+    std::vector<std::pair<std::string, std::size_t>> entries;
+    for (const auto& [key, position] : entries_) {
+      if (is_multikey || *match_key_predicates(plan, key))
+        entries.emplace_back(get_merged_entry(plan, key), position);
+    }
+    std::ranges::sort(entries);
     if (plan.direction == document::Direction::descending) std::ranges::reverse(entries);
     std::vector<std::size_t> positions;
     for (const auto& [key, position] : entries) {
@@ -259,7 +305,7 @@ class IndexScanTest : public testing::TestWithParam<const char*> {
 TEST_P(IndexScanTest, FindsEveryMatchInOrder) {
   const IndexSet indexes = compile_indexes({fmt::format("{{'name': 'i', 'key': {}}}", GetParam())});
   int index_scan_count = 0;
-  for (int round = 0; round < 3000; ++round) {
+  for (int round = 0; round < 6000; ++round) {
     if (round % 100 == 0) generate_documents(indexes.get_indexes().front(), round % 200 == 0);
     const std::string json = fmt::format("{{'$and': [{}, {}]}}", generate_predicate(),
                                          choose({"{}", generate_predicate()}));
@@ -268,10 +314,19 @@ TEST_P(IndexScanTest, FindsEveryMatchInOrder) {
     SCOPED_TRACE(fmt::format("{} sorted by {}", json, sort_json));
     const std::string filter = make_document(json);
     const std::string sort = make_document(sort_json);
-    const ScanPlan plan = indexes.plan_scan({DocumentView(filter), DocumentView(sort)}).value();
-    if (plan.index == nullptr) continue;
-    ++index_scan_count;
-    ASSERT_NO_FATAL_FAILURE(check_plan(plan, DocumentView(filter), DocumentView(sort)));
+    const query::Matcher matcher = query::Matcher::compile(DocumentView(filter)).value();
+    const std::vector<ScanPlan> plans = indexes
+                                            .list_plans({.filter = DocumentView(filter),
+                                                         .sort = DocumentView(sort),
+                                                         .merge_policy = MergePolicy::all,
+                                                         .compiled_filter = matcher.find_root(),
+                                                         .limit = 1})
+                                            .value();
+    for (const ScanPlan& plan : plans) {
+      if (plan.index == nullptr) continue;
+      ++index_scan_count;
+      ASSERT_NO_FATAL_FAILURE(check_plan(plan, DocumentView(filter), DocumentView(sort)));
+    }
   }
   EXPECT_GT(index_scan_count, 50);
 }

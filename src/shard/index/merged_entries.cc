@@ -11,83 +11,104 @@ namespace waybill::shard {
 namespace {
 
 using document::KeyInterval;
-// Merged entries and their values.
-using Entries = std::vector<std::pair<std::string, std::string>>;
 
-// Of all prefixes together, between two visits.
-constexpr std::size_t chunk_entry_count = 256;
+// A prefix's first read has the least size, because a limit often ends the scan early.
+constexpr std::size_t min_chunk_entry_count = 4;
+constexpr std::size_t max_chunk_entry_count = 256;
+constexpr std::size_t max_chunk_bytes = 32 * kibibyte;
 
-// Requires bounds that start with a prefix of the same size.
-KeyInterval replace_prefix(const KeyInterval& interval, const std::string& prefix) {
-  return {prefix + interval.min.substr(prefix.size()), prefix + interval.max.substr(prefix.size())};
-}
+// The entries of one prefix, which it reads in chunks.
+class PrefixReader {
+ public:
+  // `interval` is within the prefix interval of plan.common_prefix.
+  PrefixReader(const ScanPlan& plan, const std::string& prefix, const KeyInterval& interval)
+      : plan_(&plan),
+        prefix_size_(prefix.size()),
+        unread_{prefix + interval.min.substr(plan.common_prefix.size()),
+                prefix + interval.max.substr(plan.common_prefix.size())} {}
 
-// Reads the first entries of `interval`, in the plan's order, and shortens it to what they cover.
-Result<Entries> read_chunk(const ScanPlan& plan, std::size_t index_prefix_size,
-                           KeyInterval& interval, EntryReader read_entries) {
-  const bool is_ascending = plan.direction == document::Direction::ascending;
-  const std::size_t max_count = chunk_entry_count / (plan.merged_prefixes.size() + 1);
-  Entries entries;
-  const auto read_prefix = [&](const std::string& prefix) {
-    std::size_t count = 0;
-    return read_entries(
-        replace_prefix(interval, prefix), [&](std::string_view key, std::string_view value) {
-          entries.emplace_back(get_merged_entry(plan, std::string(key.substr(index_prefix_size))),
-                               value);
-          if (++count < max_count) return true;
-          if (is_ascending) {
-            interval.max = get_next_key(entries.back().first);
-          } else {
-            interval.min = entries.back().first;
-          }
-          return false;
-        });
-  };
-  RETURN_IF_ERROR(read_prefix(plan.null_prefix));
-  for (const std::string& prefix : plan.merged_prefixes) RETURN_IF_ERROR(read_prefix(prefix));
-  std::erase_if(entries, [&](const auto& entry) { return !interval.contains(entry.first); });
-  std::ranges::sort(entries);
-  entries.erase(std::unique(entries.begin(), entries.end()), entries.end());
-  if (!is_ascending) std::ranges::reverse(entries);
-  return entries;
-}
+  bool has_entry() const { return next_index_ < entries_.size(); }
+  // The part of the entry after its prefix.
+  const std::string& get_suffix() const { return entries_[next_index_].first; }
+  const std::string& get_value() const { return entries_[next_index_].second; }
+
+  // Moves to the first or the next entry.
+  Status advance_entry(std::size_t index_prefix_size, EntryReader read_entries) {
+    if (has_entry()) ++next_index_;
+    if (has_entry() || unread_.empty()) return {};
+    const std::size_t max_count =
+        std::clamp(4 * entries_.size(), min_chunk_entry_count, max_chunk_entry_count);
+    entries_.clear();
+    next_index_ = 0;
+    std::size_t byte_count = 0;
+    const KeyInterval interval = std::exchange(unread_, {.max = {}});
+    return read_entries(interval, [&](std::string_view key, std::string_view value) {
+      key.remove_prefix(index_prefix_size);
+      entries_.emplace_back(key.substr(prefix_size_), value);
+      byte_count += key.size();
+      if (entries_.size() < max_count && byte_count < max_chunk_bytes) return true;
+      unread_ = plan_->direction == document::Direction::ascending
+                    ? KeyInterval{get_next_key(key), interval.max}
+                    : KeyInterval{interval.min, std::string(key)};
+      return false;
+    });
+  }
+
+ private:
+  const ScanPlan* plan_;
+  std::size_t prefix_size_;
+  KeyInterval unread_;
+  std::vector<std::pair<std::string, std::string>> entries_;
+  std::size_t next_index_ = 0;
+};
 
 }  // namespace
 
 std::string get_merged_entry(const ScanPlan& plan, std::string entry) {
-  const auto is_prefix = [&](const std::string& prefix) { return entry.starts_with(prefix); };
-  if (std::ranges::any_of(plan.merged_prefixes, is_prefix))
-    entry.replace(0, plan.null_prefix.size(), plan.null_prefix);
+  const auto next = std::ranges::upper_bound(plan.merged_prefixes, entry);
+  if (next != plan.merged_prefixes.begin() && entry.starts_with(*std::prev(next)))
+    entry.replace(0, std::prev(next)->size(), plan.common_prefix);
   return entry;
 }
 
 Status visit_merged_entries(const ScanPlan& plan, std::string_view index_prefix,
                             const KeyInterval& interval, EntryReader read_entries,
                             const storage::Visitor& visitor) {
-  KeyInterval remaining =
-      document::intersect_intervals(interval, document::make_prefix_interval(plan.null_prefix));
+  const KeyInterval remaining =
+      document::intersect_intervals(interval, document::make_prefix_interval(plan.common_prefix));
   if (remaining.empty()) return {};
-  // Most indexes have no such entry, and need no copies.
-  bool has_merged_entry = false;
-  for (const std::string& prefix : plan.merged_prefixes) {
-    RETURN_IF_ERROR(read_entries(replace_prefix(remaining, prefix),
-                                 [&](std::string_view /*key*/, std::string_view /*value*/) {
-                                   has_merged_entry = true;
-                                   return false;
-                                 }));
-  }
-  if (!has_merged_entry) return read_entries(remaining, visitor);
-  while (!remaining.empty()) {
-    KeyInterval chunk = remaining;
-    ASSIGN_OR_RETURN(const Entries entries,
-                     read_chunk(plan, index_prefix.size(), chunk, read_entries));
-    for (const auto& [entry, value] : entries) {
-      if (!visitor(concatenate_key(index_prefix, entry), value)) return {};
+  std::vector<PrefixReader> heap;
+  const auto add_reader = [&](const std::string& prefix) {
+    PrefixReader reader(plan, prefix, remaining);
+    Status status = reader.advance_entry(index_prefix.size(), read_entries);
+    if (reader.has_entry()) heap.push_back(std::move(reader));
+    return status;
+  };
+  for (const std::string& prefix : plan.merged_prefixes) RETURN_IF_ERROR(add_reader(prefix));
+  // An equality on null usually has no other prefix with an entry, and then needs no copies.
+  if (heap.empty()) return read_entries(remaining, visitor);
+  RETURN_IF_ERROR(add_reader(plan.common_prefix));
+
+  const auto is_after = [&](const PrefixReader& left, const PrefixReader& right) {
+    return plan.direction == document::Direction::ascending
+               ? left.get_suffix() > right.get_suffix()
+               : left.get_suffix() < right.get_suffix();
+  };
+  std::ranges::make_heap(heap, is_after);
+  std::string key = concatenate_key(index_prefix, plan.common_prefix);
+  const std::size_t suffix_offset = key.size();
+  while (!heap.empty()) {
+    std::ranges::pop_heap(heap, is_after);
+    PrefixReader& reader = heap.back();
+    if (std::string_view(key).substr(suffix_offset) != reader.get_suffix()) {
+      key.replace(suffix_offset, std::string::npos, reader.get_suffix());
+      if (!visitor(key, reader.get_value())) break;
     }
-    if (plan.direction == document::Direction::ascending) {
-      remaining.min = std::move(chunk.max);
+    RETURN_IF_ERROR(reader.advance_entry(index_prefix.size(), read_entries));
+    if (reader.has_entry()) {
+      std::ranges::push_heap(heap, is_after);
     } else {
-      remaining.max = std::move(chunk.min);
+      heap.pop_back();
     }
   }
   return {};

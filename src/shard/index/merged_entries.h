@@ -7,12 +7,12 @@
 #include <string>
 #include <string_view>
 
-#include "shard/index/index_set.h"
+#include "shard/index/scan_plan.h"
 #include "storage/store/snapshot.h"
 
 namespace waybill::shard {
 
-// Returns `entry`, or an index key, with plan.null_prefix in place of a merged prefix.
+// Returns `entry`, or an index key, with plan.common_prefix in place of a merged prefix.
 std::string get_merged_entry(const ScanPlan& plan, std::string entry);
 
 // Visits the stored entries of an interval, in the plan's direction and by their storage keys.

@@ -21,7 +21,7 @@ TEST(MergedEntriesTest, VisitsEachMergedEntryOfAnIntervalOnceInOrder) {
     // The prefixes have different densities, and "d" is not merged.
     const std::vector<bool> is_stored{number % 7 == 0, number > 2000, number % 3 == 0, true};
     for (std::size_t index = 0; index < is_stored.size(); ++index) {
-      if (is_stored[index]) stored.insert("abcd"[index] + suffix);
+      if (is_stored[index]) stored.insert(std::array{"a", "bbb", "c", "d"}[index] + suffix);
     }
     if (number >= 100 && number < 2900 && (is_stored[0] || is_stored[1] || is_stored[2]))
       expected.push_back("i/c" + suffix);
@@ -35,7 +35,8 @@ TEST(MergedEntriesTest, VisitsEachMergedEntryOfAnIntervalOnceInOrder) {
       }
       return Status();
     };
-    const ScanPlan plan{.direction = direction, .null_prefix = "c", .merged_prefixes = {"a", "b"}};
+    const ScanPlan plan{
+        .direction = direction, .common_prefix = "c", .merged_prefixes = {"a", "bbb"}};
     std::vector<std::string> visited;
     const auto add_entry = [&](std::string_view key, std::string_view /*value*/) {
       visited.emplace_back(key);

@@ -4,13 +4,23 @@
 
 #include "messages/scan_changes.h"
 #include "query/key_selection.h"
+#include "query/value_bounds.h"
 #include "query/work_budget.h"
 #include "shard/index/index_entry.h"
+#include "shard/index/key_predicates.h"
 #include "shard/read/sole_document.h"
 
 namespace waybill::shard {
+namespace {
 
 using document::DocumentView;
+
+// A seek costs about as much as this many steps.
+constexpr std::size_t max_skipped_entry_count = 16;
+// Of the seeks that precede a batch's first entry on the loop thread.
+constexpr std::size_t max_inline_prefix_count = 16;
+
+}  // namespace
 
 DocumentCursor::DocumentCursor(std::shared_ptr<const Schema> schema,
                                std::vector<KeyInterval> intervals)
@@ -29,17 +39,91 @@ Result<DocumentCursor> DocumentCursor::open(const Collection& collection,
   // Planning this much takes about as long as an ordinary batch.
   constexpr std::size_t filter_bytes_per_batch = 512 * kibibyte;
   cursor.batch_scale_ += plan_request.filter.bytes().size() / filter_bytes_per_batch;
-  ASSIGN_OR_RETURN(cursor.plan_, collection.schema->indexes.plan_scan(plan_request));
-  if (cursor.plan_.index != nullptr) {
-    cursor.prefix_ = collection.schema->make_index_prefix(cursor.plan_.index->get_id());
-  } else if (cursor.intervals_.size() > 1 &&
-             plan_request.filter.bytes().size() > work_sizes::piece_bytes) {
+  plan_request.compiled_filter = cursor.matcher_.find_root();
+  ASSIGN_OR_RETURN(std::vector<ScanPlan> plans,
+                   collection.schema->indexes.list_plans(plan_request));
+  cursor.set_plan(std::move(plans.front()));
+  cursor.alternatives_.assign(std::move_iterator(plans.begin() + 1),
+                              std::move_iterator(plans.end()));
+  cursor.limit_ = plan_request.limit;
+  if ((cursor.plan_.index == nullptr || cursor.has_alternatives()) &&
+      cursor.intervals_.size() > 1 &&
+      plan_request.filter.bytes().size() > work_sizes::piece_bytes) {
     // A router merges the intervals of a long list of keys; see KeyWindows.
     cursor.intervals_ = document::intersect_interval_sets(
         cursor.intervals_,
         query::select_keys(plan_request.filter, collection.schema->pattern).intervals);
   }
   return cursor;
+}
+
+void DocumentCursor::set_plan(ScanPlan plan) {
+  plan_ = std::move(plan);
+  prefix_ = plan_.index != nullptr ? schema_->make_index_prefix(plan_.index->get_id())
+                                   : schema_->document_prefix;
+}
+
+bool DocumentCursor::has_large_plans() const {
+  constexpr std::size_t max_inline_interval_count = 512;
+  const auto is_large = [](const ScanPlan& plan) {
+    std::size_t interval_count = plan.intervals.size() + plan.multikey_intervals.size();
+    for (const ScanPlan& branch : plan.branches) interval_count += 2 * branch.intervals.size() + 4;
+    return interval_count > max_inline_interval_count ||
+           plan.merged_prefixes.size() > max_inline_prefix_count;
+  };
+  return intervals_.size() > max_inline_interval_count || is_large(plan_) ||
+         std::ranges::any_of(alternatives_, is_large);
+}
+
+bool DocumentCursor::is_sole_document_lookup(StoreContext& context) const {
+  return is_prefix_lookup() && find_sole_applied_key(context, *schema_, get_document_range());
+}
+
+DocumentCursor DocumentCursor::make_trial_cursor(std::size_t candidate_index,
+                                                 TrialKind kind) const {
+  DocumentCursor cursor(schema_, intervals_);
+  cursor.matcher_ = matcher_;
+  cursor.set_plan(get_candidate(candidate_index));
+  cursor.limit_ = limit_;
+  cursor.counts_entries_ = kind == TrialKind::count;
+  return cursor;
+}
+
+Status DocumentCursor::read_trial(const TrialInput& input, std::size_t entry_count,
+                                  std::size_t max_match_count, TrialProgress& progress) {
+  const auto count_match = [&](std::string_view /*key*/, std::string_view /*document*/) {
+    return Result<bool>(++progress.match_count < max_match_count);
+  };
+  Batch batch{.store = &input.store,
+              .first_entries = input.first_entries,
+              .snapshot = input.snapshot,
+              .visitor = count_match,
+              .max_entries = entry_count,
+              .max_inline_bytes = input.max_inline_bytes,
+              .runtime = &input.runtime,
+              .end_time = input.end_time,
+              .mode = input.mode,
+              .is_last_read = input.mode != storage::ReadMode::memory_only};
+  if (plan_.branches.empty()) {
+    Status status = read_entries(batch);
+    progress.entry_count += batch.entry_count;
+    progress.document_count = counts_entries_ ? match_count_ : examined_document_count_;
+    progress.seek_count += batch.seek_count;
+    return status;
+  }
+  batch.max_entries += progress.entry_count;
+  ASSIGN_OR_RETURN(const auto candidates, find_candidates(batch));
+  is_complete_ = candidates.has_value();
+  progress.entry_count = progress.document_count =
+      is_complete_ ? candidates->size() : batch.max_entries;
+  progress.seek_count = plan_.branches.size();
+  return {};
+}
+
+void DocumentCursor::adopt_plan(std::size_t candidate_index, std::string explanation) {
+  if (candidate_index > 0) set_plan(std::move(alternatives_[candidate_index - 1]));
+  plan_.explanation = std::move(explanation);
+  alternatives_.clear();
 }
 
 std::string DocumentCursor::get_index_names() const {
@@ -73,6 +157,7 @@ Task<Status> DocumentCursor::read_batch(StoreContext& context, Visitor visitor,
   // Reads on the loop thread use the store's current values.
   avoids_loop_thread_ |=
       snapshot && snapshot->get_position() != context.store.get_applied_position();
+  avoids_loop_thread_ |= plan_.merged_prefixes.size() > max_inline_prefix_count;
   Batch batch{.store = &context.store,
               .first_entries = context.first_entries,
               .snapshot = snapshot ? *std::exchange(snapshot, {}) : context.store.get_snapshot(),
@@ -255,10 +340,14 @@ Status DocumentCursor::read_entries(Batch& batch) {
   for (std::size_t count = 0; count < intervals.size(); ++count) {
     const KeyInterval& interval = intervals[is_ascending() ? count : intervals.size() - 1 - count];
     if (!interval.overlaps(remaining_)) continue;
-    RETURN_IF_ERROR(read_interval(batch, document::intersect_intervals(interval, remaining_)));
-    if (batch.is_ended || batch.entry_count >= batch.max_entries) return {};
+    // A scan for distinct values ends a read in order to seek the next value.
+    do {
+      batch.skipped_count = 0;
+      RETURN_IF_ERROR(read_interval(batch, document::intersect_intervals(interval, remaining_)));
+      if (batch.is_ended || batch.entry_count >= batch.max_entries) return {};
+    } while (batch.skipped_count == max_skipped_entry_count && interval.overlaps(remaining_));
     // An empty interval costs a seek, so it counts as an entry.
-    set_position(is_ascending() ? interval.max : interval.min);
+    if (interval.overlaps(remaining_)) set_position(is_ascending() ? interval.max : interval.min);
     ++batch.entry_count;
   }
   is_complete_ = true;
@@ -291,10 +380,14 @@ Status DocumentCursor::read_interval(Batch& batch, const KeyInterval& interval) 
                                     : visit_document(batch, key, value);
     if (!status.ok()) return false;
     ++examined_key_count_;
-    const bool is_continuing = batch.count_entry(has_fast_visits_) && !batch.is_ended;
+    const bool is_continuing = batch.count_entry(has_fast_visits_ || counts_entries_) &&
+                               !batch.is_ended && batch.skipped_count < max_skipped_entry_count;
     // No read resumes after an error of the last, so that one does not need each position.
     if (is_continuing && batch.is_last_read) return true;
-    if (is_ascending()) {
+    if (!batch.skipped_prefix.empty()) {
+      set_position(is_ascending() ? query::get_prefix_successor(batch.skipped_prefix)
+                                  : batch.skipped_prefix);
+    } else if (is_ascending()) {
       remaining_.min.assign(key).push_back('\0');
     } else {
       remaining_.max.assign(key);
@@ -305,6 +398,7 @@ Status DocumentCursor::read_interval(Batch& batch, const KeyInterval& interval) 
       is_ascending() ? storage::Direction::ascending : storage::Direction::descending;
   const auto policy = is_streaming_ ? storage::CachePolicy::bypass : storage::CachePolicy::keep;
   const auto read_range = [&](const KeyInterval& entries, const storage::Visitor& visitor) {
+    ++batch.seek_count;
     return batch.snapshot.visit_range(make_interval_range(prefix_, entries), direction, visitor,
                                       batch.mode, policy);
   };
@@ -317,13 +411,47 @@ Status DocumentCursor::read_interval(Batch& batch, const KeyInterval& interval) 
 Status DocumentCursor::visit_index_entry(Batch& batch, std::string_view key,
                                          std::string_view value) {
   const std::string_view document_key = parse_index_entry(key, value).document_key;
-  if (!document::interval_set_contains(intervals_, document_key)) return {};
+  if (*batch.is_multikey) {
+    if (!document::interval_set_contains(intervals_, document_key)) return {};
+    return visit_entry_document(batch, key, document_key);
+  }
+  ASSIGN_OR_RETURN(const bool is_candidate, filter_entry(batch, key));
+  if (!is_candidate || !document::interval_set_contains(intervals_, document_key)) return {};
+  const std::uint64_t earlier_match_count = match_count_;
+  RETURN_IF_ERROR(visit_entry_document(batch, key, document_key));
+  if (plan_.distinct_field_count > 0 && match_count_ > earlier_match_count) {
+    ASSIGN_OR_RETURN(batch.skipped_prefix, find_distinct_prefix(plan_, key));
+  }
+  return {};
+}
+
+Result<bool> DocumentCursor::filter_entry(Batch& batch, std::string_view key) const {
+  if (!batch.skipped_prefix.empty()) {
+    if (key.starts_with(batch.skipped_prefix)) {
+      ++batch.skipped_count;
+      return false;
+    }
+    batch.skipped_prefix.clear();
+    batch.skipped_count = 0;
+  }
+  if (plan_.key_predicates.empty()) return true;
+  std::optional<query::WorkBudget> budget;
+  if (batch.is_last_read) {
+    budget.emplace();
+  } else {
+    budget.emplace(Scheduler::get_quantum());
+  }
+  Result<bool> is_match = match_key_predicates(plan_, key);
+  if (!batch.is_last_read && query::WorkBudget::is_exhausted()) return batch.defer_slow_document();
+  return is_match;
+}
+
+Status DocumentCursor::visit_entry_document(Batch& batch, std::string_view key,
+                                            std::string_view document_key) {
   const bool is_exact = plan_.is_exact && !*batch.is_multikey;
-  if (is_exact && !needs_documents_) {
+  if (counts_entries_ || (is_exact && !needs_documents_)) {
     if (moved_documents_.take_visited_key(document_key)) return {};
-    ASSIGN_OR_RETURN(const bool should_continue, batch.visitor(document_key, {}));
-    batch.is_ended = !should_continue;
-    return {};
+    return call_visitor(batch, document_key, {});
   }
   if (*batch.is_multikey) {
     ASSIGN_OR_RETURN(const bool is_repeated, follows_known_entry(batch, key, document_key));
@@ -334,7 +462,7 @@ Status DocumentCursor::visit_index_entry(Batch& batch, std::string_view key,
     return make_error(ErrorCode::internal_error, "index {} of {} names the absent document 0x{}",
                       plan_.index->get_id(), schema_->name, to_hex(document_key));
   }
-  if (*batch.is_multikey || (!is_exact && plan_.multikey_markers.empty())) {
+  if (*batch.is_multikey) {
     ASSIGN_OR_RETURN(const std::optional<std::string> first,
                      find_first_entry(document_key, *document));
     if (first != key) {
@@ -343,7 +471,7 @@ Status DocumentCursor::visit_index_entry(Batch& batch, std::string_view key,
     }
   }
   if (moved_documents_.take_visited_key(document_key)) return {};
-  return visit_document(batch, document_key, *document);
+  return visit_document(batch, document_key, *document, is_exact);
 }
 
 Result<bool> DocumentCursor::follows_known_entry(const Batch& batch, std::string_view key,
@@ -351,7 +479,7 @@ Result<bool> DocumentCursor::follows_known_entry(const Batch& batch, std::string
   const std::optional<std::string> entry =
       batch.first_entries->find_entry(prefix_ + std::string(document_key));
   if (!entry || (is_ascending() ? *entry >= key : *entry <= key) ||
-      !document::interval_set_contains(get_entry_intervals(), *entry)) {
+      !document::interval_set_contains(plan_.multikey_intervals, *entry)) {
     return false;
   }
   if (batch.mode == storage::ReadMode::memory_only) return Error{ErrorCode::unavailable};
@@ -369,8 +497,9 @@ Result<storage::Value> DocumentCursor::fetch_document(Batch& batch, std::string_
   return *std::move(document);
 }
 
-Status DocumentCursor::visit_document(Batch& batch, std::string_view key,
-                                      std::string_view document) {
+Status DocumentCursor::visit_document(Batch& batch, std::string_view key, std::string_view document,
+                                      bool is_known_match) {
+  if (counts_entries_) return call_visitor(batch, key, {});
   if (batch.mode == storage::ReadMode::memory_only && document.size() > batch.max_inline_bytes) {
     return batch.defer_slow_document();
   }
@@ -378,16 +507,21 @@ Status DocumentCursor::visit_document(Batch& batch, std::string_view key,
   if (!batch.is_last_read && !has_fast_visits_) budget.emplace(Scheduler::get_quantum());
   const auto is_slow = [&] { return budget && query::WorkBudget::is_exhausted(); };
   Result<bool> is_match = is_in_restricting_index(document);
-  if (is_match.ok() && *is_match) is_match = matcher_.matches(DocumentView(document));
+  if (is_match.ok() && *is_match && !is_known_match)
+    is_match = matcher_.matches(DocumentView(document));
   if (is_slow()) return batch.defer_slow_document();
   ++examined_document_count_;
   batch.byte_count += document.size();
   RETURN_IF_ERROR(is_match);
   if (!*is_match) return {};
-  Result<bool> visit = batch.visitor(key, document);
+  Status status = call_visitor(batch, key, document);
   was_visit_interrupted_ = is_slow();
-  if (was_visit_interrupted_) return Error{ErrorCode::cancelled};
-  ASSIGN_OR_RETURN(const bool should_continue, std::move(visit));
+  return was_visit_interrupted_ ? Error{ErrorCode::cancelled} : status;
+}
+
+Status DocumentCursor::call_visitor(Batch& batch, std::string_view key, std::string_view document) {
+  ASSIGN_OR_RETURN(const bool should_continue, batch.visitor(key, document));
+  ++match_count_;
   batch.is_ended = !should_continue;
   return {};
 }
@@ -397,13 +531,9 @@ Result<bool> DocumentCursor::is_in_restricting_index(std::string_view document) 
   return plan_.restricting_index->contains_document(DocumentView(document));
 }
 
-const std::vector<KeyInterval>& DocumentCursor::get_entry_intervals() const {
-  return plan_.multikey_markers.empty() ? plan_.intervals : plan_.multikey_intervals;
-}
-
 Result<std::optional<std::string>> DocumentCursor::find_first_entry(
     std::string_view key, std::string_view document) const {
-  const std::vector<KeyInterval>& intervals = get_entry_intervals();
+  const std::vector<KeyInterval>& intervals = plan_.multikey_intervals;
   ASSIGN_OR_RETURN(std::vector<std::string> entries, plan_.index->get_keys(DocumentView(document)));
   if (!plan_.merged_prefixes.empty()) {
     for (std::string& entry : entries) entry = get_merged_entry(plan_, std::move(entry));
@@ -418,7 +548,7 @@ Result<std::optional<std::string>> DocumentCursor::find_first_entry(
 
 bool DocumentCursor::covers_entry(std::string_view document_key, std::string_view entry) const {
   return document::interval_set_contains(intervals_, document_key) &&
-         document::interval_set_contains(get_entry_intervals(),
+         document::interval_set_contains(plan_.multikey_intervals,
                                          get_merged_entry(plan_, std::string(entry)));
 }
 

@@ -15,6 +15,27 @@
 
 namespace waybill::shard {
 
+// For plan_selection.h. A count treats every entry as a match, without reading its document.
+enum class TrialKind : std::uint8_t { count, sample };
+
+struct TrialInput {
+  Runtime& runtime;
+  storage::Store& store;
+  std::shared_ptr<FirstEntryCache> first_entries;
+  storage::Snapshot snapshot;
+  storage::ReadMode mode;
+  std::size_t max_inline_bytes;
+  MonotonicTime end_time;
+};
+
+struct TrialProgress {
+  std::size_t entry_count = 0;
+  // Those that the scan itself would examine.
+  std::size_t document_count = 0;
+  std::size_t match_count = 0;
+  std::size_t seek_count = 0;
+};
+
 // Finds the documents that match a filter within an interval set of document keys, in batches, by
 // document key or through a secondary index.
 class DocumentCursor {
@@ -23,7 +44,8 @@ class DocumentCursor {
   // which it must do to bound the memory that it holds.
   using Visitor = std::function<Result<bool>(std::string_view key, std::string_view document)>;
 
-  // `plan_request.unusable_index_ids` is taken from `collection`.
+  // `plan_request.unusable_index_ids` is taken from `collection`, and compiled_filter from
+  // `matcher`. The cursor has the most promising plan; see plan_selection.h for a better choice.
   static Result<DocumentCursor> open(const Collection& collection,
                                      std::vector<KeyInterval> intervals, query::Matcher matcher,
                                      PlanRequest plan_request);
@@ -34,6 +56,24 @@ class DocumentCursor {
   const query::Matcher& get_matcher() const { return matcher_; }
   const ScanPlan& get_plan() const { return plan_; }
   storage::KeyRange get_document_range() const;
+
+  // These are for plan_selection.h, before the first batch. Candidate 0 is get_plan().
+  bool has_alternatives() const { return !alternatives_.empty(); }
+  std::size_t get_candidate_count() const { return alternatives_.size() + 1; }
+  const ScanPlan& get_candidate(std::size_t index) const {
+    return index == 0 ? plan_ : alternatives_[index - 1];
+  }
+  // See PlanRequest::limit.
+  std::uint64_t get_limit() const { return limit_; }
+  // True if copying the candidates or seeking their first entries takes longer than a quantum.
+  bool has_large_plans() const;
+  // True if memory shows that the plan reads at most one document.
+  bool is_sole_document_lookup(StoreContext& context) const;
+  DocumentCursor make_trial_cursor(std::size_t candidate_index, TrialKind kind) const;
+  // Adds up to `entry_count` entries to `progress`, or fewer once that has `max_match_count`.
+  Status read_trial(const TrialInput& input, std::size_t entry_count, std::size_t max_match_count,
+                    TrialProgress& progress);
+  void adopt_plan(std::size_t candidate_index, std::string explanation);
 
   // See messages::ScanPosition.key.
   const std::string& get_position() const;
@@ -123,6 +163,10 @@ class DocumentCursor {
     bool is_last_read = false;
     bool is_ended = false;
     bool has_slow_document = false;
+    std::size_t seek_count = 0;
+    // The entries with this prefix need no visit; see ScanPlan::distinct_field_count.
+    std::string skipped_prefix;
+    std::size_t skipped_count = 0;
 
     // Counts an entry. Returns false at max_entries, which it lowers once `end_time` has passed.
     bool count_entry(bool is_fast);
@@ -131,6 +175,7 @@ class DocumentCursor {
   };
 
   bool is_ascending() const { return plan_.direction == document::Direction::ascending; }
+  void set_plan(ScanPlan plan);
   std::string get_index_names() const;
   bool is_prefix_lookup() const;
   bool can_copy_more(const Batch& batch, const Options& options) const;
@@ -143,14 +188,18 @@ class DocumentCursor {
   // Returns nullopt if the branches have more than batch.max_entries index entries.
   Result<std::optional<std::vector<KeyInterval>>> find_candidates(const Batch& batch);
   Status visit_index_entry(Batch& batch, std::string_view key, std::string_view value);
+  // Returns false if the key shows that its document needs no visit. Requires no arrays.
+  Result<bool> filter_entry(Batch& batch, std::string_view key) const;
+  Status visit_entry_document(Batch& batch, std::string_view key, std::string_view document_key);
   // True if the cache names an entry of the document that the scan visits before `key`.
   Result<bool> follows_known_entry(const Batch& batch, std::string_view key,
                                    std::string_view document_key) const;
   Result<storage::Value> fetch_document(Batch& batch, std::string_view key) const;
-  Status visit_document(Batch& batch, std::string_view key, std::string_view document);
+  Status visit_document(Batch& batch, std::string_view key, std::string_view document,
+                        bool is_known_match = false);
+  Status call_visitor(Batch& batch, std::string_view key, std::string_view document);
   // True if ScanPlan::restricting_index is null or has the document.
   Result<bool> is_in_restricting_index(std::string_view document) const;
-  const std::vector<KeyInterval>& get_entry_intervals() const;
   Result<std::optional<std::string>> find_first_entry(std::string_view key,
                                                       std::string_view document) const;
 
@@ -158,6 +207,10 @@ class DocumentCursor {
   std::vector<KeyInterval> intervals_;
   query::Matcher matcher_;
   ScanPlan plan_;
+  std::vector<ScanPlan> alternatives_;
+  std::uint64_t limit_ = 0;
+  // See TrialKind::count.
+  bool counts_entries_ = false;
   MovedDocuments moved_documents_;
   bool includes_unvisited_ = false;
   bool requires_order_ = false;
@@ -175,6 +228,7 @@ class DocumentCursor {
   KeyInterval remaining_before_batch_;
   bool is_complete_ = false;
   bool was_visit_interrupted_ = false;
+  std::uint64_t match_count_ = 0;
   std::uint64_t examined_key_count_ = 0;
   std::uint64_t examined_document_count_ = 0;
 };

@@ -3,10 +3,12 @@
 #include <atomic>
 
 #include "messages/query_context.h"
+#include "query/aggregation/stage_analysis.h"
 #include "query/work_budget.h"
 #include "runtime/task_group.h"
 #include "shard/ownership/ownership_check.h"
 #include "shard/read/document_cursor.h"
+#include "shard/read/plan_selection.h"
 #include "shard/read/read_authority.h"
 #include "shard/read/reads.h"
 #include "shard/read/scan_output.h"
@@ -18,7 +20,7 @@ namespace {
 
 using document::DocumentView;
 
-// In ScanPosition.index_id: the plan has merged prefixes.
+// In ScanPosition.index_id: the plan is_merged.
 constexpr std::uint64_t merge_flag = std::uint64_t{1} << 63;
 
 // Each result of $unwind adds to the work limit of its document.
@@ -67,18 +69,25 @@ struct Scan {
            !cursor->is_complete() && !has_reached_limit;
   }
 
-  // Sets `cursor` and `output`.
-  Status plan(const Collection& collection) {
+  // Sets `cursor`.
+  Status open_cursor(const Collection& collection) {
+    output.reset();
     PlanRequest plan_request{.filter = DocumentView(request.filter()),
                              .sort = DocumentView(request.sort()),
                              .hint = get_hint(request.hint()),
-                             .explain = request.explain()};
+                             .explain = request.explain(),
+                             .limit = request.limit()};
+    if (const auto distinct = query::find_distinct_input(DocumentView(request.stages()))) {
+      plan_request.distinct_path = distinct->path;
+      plan_request.merges_distinct_nulls = distinct->merges_nulls;
+    }
     if (request.has_position()) {
       plan_request.required_index_id = request.position().index_id() & ~merge_flag;
-      plan_request.allows_merge = (request.position().index_id() & merge_flag) != 0;
+      if ((request.position().index_id() & merge_flag) != 0)
+        plan_request.merge_policy = MergePolicy::all;
     } else {
       plan_request.allows_reversal = true;
-      plan_request.allows_merge = true;
+      plan_request.merge_policy = merge_policy;
     }
     const DocumentView filter = request.is_filter_implied() ? DocumentView() : plan_request.filter;
     ASSIGN_OR_RETURN(query::Matcher matcher, query::Matcher::compile(filter, query_context));
@@ -88,6 +97,11 @@ struct Scan {
                                                   plan_request));
     shard_version = collection.record.shard_version();
     key_version = collection.record.metadata().key_version();
+    return {};
+  }
+
+  // Sets `output`, for the cursor's final plan.
+  Status prepare_batch() {
     match_count = 0;
     if (request.has_position()) {
       cursor->set_position(request.position().key());
@@ -97,9 +111,16 @@ struct Scan {
                                                  cursor->get_plan().is_sorted));
     cursor->allow_empty_batches();
     if (!output->needs_documents()) cursor->omit_documents();
-    if (output->copies_documents() && filter.empty()) cursor->expect_fast_visits();
+    if (output->copies_documents() && cursor->get_matcher().find_root() == nullptr)
+      cursor->expect_fast_visits();
     if (is_slow || has_unwind_stage(DocumentView(request.stages()))) cursor->avoid_loop_thread();
     return {};
+  }
+
+  // Does the next step towards `output`, other than the selection of a plan.
+  Status plan(const Collection& collection) {
+    if (!is_planned_for(collection)) RETURN_IF_ERROR(open_cursor(collection));
+    return cursor->has_alternatives() ? Status() : prepare_batch();
   }
 
   // Sets is_evaluating, and returns the function that clears it.
@@ -129,8 +150,7 @@ struct Scan {
         position.set_replica_set_id(replica_set_id);
         position.set_log_index(log_position.index);
         position.set_log_time(to_underlying(log_position.time));
-        if (!scan_plan.merged_prefixes.empty())
-          position.set_index_id(position.index_id() | merge_flag);
+        if (scan_plan.is_merged) position.set_index_id(position.index_id() | merge_flag);
         RETURN_IF_ERROR(cursor->get_moved_documents().fill_position(position));
       }
     }
@@ -143,6 +163,7 @@ struct Scan {
   const std::vector<KeyInterval> intervals;
   const std::size_t max_bytes;
   query::QueryContext query_context;
+  MergePolicy merge_policy = MergePolicy::none;
   // Compiling or evaluating the expressions takes longer than a quantum.
   bool is_slow = false;
   // A thread is running the stages. That work is bounded, and waits for no disk and no queue.
@@ -189,6 +210,15 @@ Result<const Collection*> admit_snapshot_read(ReadContext& context, Scan& scan) 
   return collection;
 }
 
+// Sets scan.is_slow, and discards the cursor, if planning takes longer than a quantum.
+Status try_plan_scan(Scan& scan, const Collection& collection) {
+  const query::WorkBudget budget(Scheduler::get_quantum());
+  Status status = scan.plan(collection);
+  scan.is_slow = query::WorkBudget::is_exhausted();
+  if (scan.is_slow) scan.cursor.reset();
+  return status;
+}
+
 // Completes when the scan is planned for the state that has just passed the ownership check.
 Task<Status> admit_scan(ReadContext& context, const std::shared_ptr<Scan>& scan,
                         const KeyAccess& access, MonotonicTime deadline) {
@@ -200,12 +230,16 @@ Task<Status> admit_scan(ReadContext& context, const std::shared_ptr<Scan>& scan,
       CO_ASSIGN_OR_RETURN(collection, co_await context.ownership_check.admit_request(
                                           scan->request.header(), access, deadline));
     }
-    if (scan->is_planned_for(*collection)) co_return Status();
+    if (scan->is_planned_for(*collection) && scan->output) co_return Status();
     if (!scan->is_slow) {
-      const query::WorkBudget budget(Scheduler::get_quantum());
-      Status status = scan->plan(*collection);
-      scan->is_slow = query::WorkBudget::is_exhausted();
-      if (!scan->is_slow) co_return status;
+      Status status = try_plan_scan(*scan, *collection);
+      if (status.ok() && !scan->is_slow && !scan->output && try_select_plan(context, *scan->cursor))
+        status = try_plan_scan(*scan, *collection);
+      if (!scan->is_slow && (!status.ok() || scan->output)) co_return status;
+    }
+    if (scan->is_planned_for(*collection) && scan->cursor->has_alternatives()) {
+      co_await select_plan_in_background(context, *scan->cursor);
+      continue;
     }
     set_work_class(context.runtime, WorkClass::bulk);
     CO_RETURN_IF_ERROR(
@@ -321,6 +355,9 @@ Task<Result<ScanOutput::Reply>> scan_documents(ReadContext& context,
       destroy_in_background(runtime, std::move(scan));
   };
   scan->query_context = messages::make_query_context(runtime, scan->request.let_variables());
+  scan->merge_policy = context.replica.get_cluster_version() >= ClusterVersion::release_0_3
+                           ? MergePolicy::all
+                           : MergePolicy::null_equalities;
   scan->is_slow = scan->get_expression_bytes() >= context.options.large_document_bytes;
   const MonotonicTime deadline = context.ownership_check.get_deadline(scan->request.header());
   ReadAuthority authority(context.replica, scan->request.options(), deadline);

@@ -24,7 +24,7 @@ class StatementCursor {
 
   // Within a step. Replaces the cursor; after a success, either is_open or is_deferred is true.
   Status open(const Collection& collection, std::vector<KeyInterval> intervals, Order order);
-  bool is_deferred() const { return deferred_.has_value(); }
+  bool is_deferred() const { return deferred_ || unselected_cursor_; }
   // Completes a deferred `open`. A step must precede the first batch, to check the ownership and
   // the schema again.
   Task<Status> open_in_background();
@@ -44,11 +44,15 @@ class StatementCursor {
     Order order;
   };
 
+  // Sets unselected_cursor_.
+  Task<Status> plan_in_background();
   void close();
 
   StoreContext& context_;
   std::shared_ptr<const CompiledStatement> statement_;
   std::optional<DeferredOpen> deferred_;
+  // Its plan is yet to be selected.
+  std::optional<DocumentCursor> unselected_cursor_;
   std::optional<DocumentCursor> cursor_;
   bool is_slow_ = false;
 };

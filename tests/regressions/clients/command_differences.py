@@ -67,7 +67,9 @@ def sort_by_index_after_empty_array(collection):
     collection.insert_one({"deleted": None if IS_CONTROL else []})
     collection.create_index([("deleted", 1), ("time", 1)])
     collection.insert_many([{"time": index, "text": "x" * 100000} for index in range(1100)])
-    return get_error_code(lambda: list(collection.find({"deleted": None}).sort("time"))), None
+    return get_error_code(
+        lambda: list(collection.find({"deleted": None}, allow_disk_use=False).sort("time"))
+    ), None
 
 
 def delete_by_key_with_hint(collection):

@@ -46,7 +46,7 @@ def check_id_order():
         if statistics["totalDocsExamined"] > DOCUMENT_COUNT // 10:
             violations.append(f"a page of 10 examined {statistics['totalDocsExamined']} documents")
         try:
-            if [parcel["_id"] for parcel in parcels.find().sort("_id")] != list(
+            if [parcel["_id"] for parcel in parcels.find(allow_disk_use=False).sort("_id")] != list(
                 range(DOCUMENT_COUNT)
             ):
                 violations.append("the sort returned other documents or another order")

@@ -33,9 +33,9 @@ def case():
             )
             parcels.insert_one({"_id": key, "due": -key, "weight": key, "photo": photo})
         actual = [
-            read_keys(parcels.find().sort("_id").limit(1)),
-            read_keys(parcels.find().sort("due")),
-            read_keys(parcels.find().sort("weight")),
+            read_keys(parcels.find(allow_disk_use=False).sort("_id").limit(1)),
+            read_keys(parcels.find(allow_disk_use=False).sort("due")),
+            read_keys(parcels.find(allow_disk_use=False).sort("weight")),
         ]
         expected = [keys[:1], keys[::-1], keys if IS_CONTROL else 292]
         return None if actual == expected else f"expected {expected}, got {actual}"

@@ -17,7 +17,8 @@ from pymongo.errors import OperationFailure
 
 
 def check_download():
-    with Cluster(shard_count=2, router_count=1) as cluster:
+    # Without a quota for temporary files, a sort in the router fails.
+    with Cluster(shard_count=2, router_count=1, settings={"max_spill_bytes": "0"}) as cluster:
         client = cluster.connect()
         if not IS_CONTROL:
             client.admin.command("shardCollection", "files.fs.chunks", key={"files_id": 1, "n": 1})

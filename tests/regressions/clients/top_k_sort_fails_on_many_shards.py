@@ -30,7 +30,10 @@ def check_top_k():
             ordered=False,
         )
         try:
-            actual = [parcel["rank"] for parcel in parcels.find().sort("rank").limit(LIMIT)]
+            actual = [
+                parcel["rank"]
+                for parcel in parcels.find(allow_disk_use=False).sort("rank").limit(LIMIT)
+            ]
         except OperationFailure as error:
             return (
                 f"a sort with limit={LIMIT} of 2 KB documents failed with code {error.code}: "

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "query/spill/stage_resources.h"
+#include "router/context.h"
+#include "router/evaluation.h"
+#include "router/read/spill_directory.h"
+
+namespace waybill::router {
+
+// Returns `compile(stages, query context)` under `let_variables`, in the background if it is slow.
+template <typename Compiled>
+Task<Result<Compiled>> compile_stages(Context& context, std::string_view let_variables,
+                                      std::string_view stages, auto compile) {
+  return run_query_step(
+      context.services.runtime, stages.size() + let_variables.size(),
+      [compile, owned_stages = std::string(stages), variables = std::string(let_variables),
+       base_context = context.make_query_context()]() -> Result<Compiled> {
+        query::QueryContext query_context = base_context;
+        query_context.let_variables = DocumentView(variables);
+        return compile(DocumentView(owned_stages), query_context);
+      });
+}
+
+inline query::StageResources get_stage_resources(const Context& context, bool allows_disk_use) {
+  Services& services = context.services;
+  const Options& options = services.options;
+  if (!allows_disk_use) return {options.query_memory_bytes};
+  if (!services.spill_directory) {
+    services.spill_directory = std::make_shared<SpillDirectory>(
+        services.runtime.get_file_system(), options.spill_directory, options.max_spill_bytes,
+        services.runtime.generate_random());
+  }
+  return {options.query_memory_bytes, services.spill_directory};
+}
+
+}  // namespace waybill::router

@@ -1,0 +1,133 @@
+#include "router/read/stage_sources.h"
+
+#include "query/aggregation/stage.h"
+#include "query/aggregation/stage_check.h"
+#include "query/aggregation/stage_list.h"
+#include "router/auth/auth.h"
+#include "router/protocol/namespace_name.h"
+#include "router/read/compile_stages.h"
+#include "router/read/pipeline_source.h"
+#include "router/read/query_plan.h"
+
+namespace waybill::router {
+namespace {
+
+// Returns the documents of its input, and then those of a subquery.
+class UnionSource final : public DocumentSource {
+ public:
+  UnionSource(SourcePointer input, SourcePointer subquery)
+      : input_(std::move(input)), subquery_(std::move(subquery)) {}
+
+  Task<Status> fetch_documents(Context& context, std::size_t requested_count,
+                               std::vector<std::string>& output) override {
+    return (input_->is_exhausted() ? subquery_ : input_)
+        ->fetch_documents(context, requested_count, output);
+  }
+  void allow_packing() override {
+    input_->allow_packing();
+    subquery_->allow_packing();
+  }
+  bool is_exhausted() const override { return input_->is_exhausted() && subquery_->is_exhausted(); }
+  std::size_t get_buffered_bytes() const override {
+    return input_->get_buffered_bytes() + subquery_->get_buffered_bytes();
+  }
+
+ private:
+  SourcePointer input_;
+  SourcePointer subquery_;
+};
+
+Task<Result<SourcePointer>> open_pipeline(Context& context, const QueryScope& scope,
+                                          SourcePointer input, std::string stages) {
+  const auto compile = [resources = get_stage_resources(context, scope.allows_disk_use)](
+                           DocumentView owned_stages, const query::QueryContext& query_context) {
+    return query::Pipeline::compile(owned_stages, query_context, resources);
+  };
+  CO_ASSIGN_OR_RETURN(query::Pipeline pipeline, co_await compile_stages<query::Pipeline>(
+                                                    context, scope.let_variables, stages, compile));
+  co_return std::make_unique<PipelineSource>(context.services.runtime, std::move(input),
+                                             std::move(pipeline), stages.size());
+}
+
+// `stages` has the join, and the next stage if there is one.
+Task<Result<SourcePointer>> open_join(Context& context, const QueryScope& scope,
+                                      SourcePointer input, std::string stages) {
+  const auto compile = [](DocumentView owned_stages, const query::QueryContext& query_context) {
+    const std::vector<document::Field> fields = query::get_stage_fields(owned_stages).value();
+    return fields.front().name == "$lookup"
+               ? query::compile_lookup(fields, query_context)
+               : query::compile_graph_lookup(fields.front().value, query_context);
+  };
+  using JoinPointer = std::unique_ptr<query::Join>;
+  CO_ASSIGN_OR_RETURN(JoinPointer join, co_await compile_stages<JoinPointer>(
+                                            context, scope.let_variables, stages, compile));
+  CO_ASSIGN_OR_RETURN(std::string collection_name,
+                      resolve_foreign_collection(context, scope, join->get_collection()));
+  co_return make_join_source(context, scope, std::move(collection_name), std::move(input),
+                             std::move(join));
+}
+
+Task<Result<SourcePointer>> open_union(Context& context, const QueryScope& scope,
+                                       SourcePointer input, ValueView operand) {
+  CO_ASSIGN_OR_RETURN(const query::NestedPipeline nested, query::parse_union_pipeline(operand));
+  CO_ASSIGN_OR_RETURN(const std::string collection_name,
+                      resolve_foreign_collection(context, scope, nested.collection));
+  query::Subquery subquery{.let_variables = scope.let_variables};
+  CO_ASSIGN_OR_RETURN(subquery.plan, co_await compile_stages<query::PipelinePlan>(
+                                         context, scope.let_variables, nested.stages.bytes(),
+                                         query::split_pipeline));
+  CO_ASSIGN_OR_RETURN(SourcePointer source,
+                      co_await open_subquery(context, scope, collection_name, std::move(subquery)));
+  co_return std::make_unique<UnionSource>(std::move(input), std::move(source));
+}
+
+// Opens the first source of `stages`, and removes its stages.
+Task<Result<SourcePointer>> open_next_source(Context& context, const QueryScope& scope,
+                                             SourcePointer input,
+                                             std::span<const document::Field>& stages) {
+  const std::span<const document::Field> all_stages = stages;
+  const std::span<const document::Field> pure_stages = query::get_leading_pure_stages(stages);
+  stages = stages.subspan(std::max<std::size_t>(pure_stages.size(), 1));
+  if (!pure_stages.empty())
+    return open_pipeline(context, scope, std::move(input), query::encode_stages(pure_stages));
+  const auto& [name, operand] = all_stages.front();
+  if (name == "$unionWith") return open_union(context, scope, std::move(input), operand);
+  if (name == "$facet")
+    return open_facet_source(context, scope, std::move(input), operand.as_document());
+  return open_join(context, scope, std::move(input),
+                   query::encode_stages(all_stages.first(stages.empty() ? 1 : 2)));
+}
+
+}  // namespace
+
+Task<Result<SourcePointer>> open_stages(Context& context, const QueryScope& scope,
+                                        SourcePointer input, DocumentView stages) {
+  CO_ASSIGN_OR_RETURN(const std::vector<document::Field> fields, query::get_stage_fields(stages));
+  for (std::span<const document::Field> remaining(fields); !remaining.empty();) {
+    CO_ASSIGN_OR_RETURN(input,
+                        co_await open_next_source(context, scope, std::move(input), remaining));
+    co_await yield_if_needed(context.services.runtime);
+  }
+  co_return input;
+}
+
+Result<std::string> resolve_foreign_collection(const Context& context, const QueryScope& scope,
+                                               std::string_view collection) {
+  if (collection.empty()) return std::string();
+  // The first stage, such as $collStats, may have needed a lesser privilege.
+  RETURN_IF_ERROR(auth::authorize(context, security::Privilege::read, scope.database));
+  return make_collection_name(scope.database, document::Value::make_string(collection));
+}
+
+Task<Result<SourcePointer>> open_subquery(Context& context, const QueryScope& scope,
+                                          const std::string& collection_name,
+                                          query::Subquery subquery) {
+  QueryPlan plan{collection_name.empty() ? scope.database + ".$cmd.aggregate" : collection_name,
+                 scope.read};
+  plan.allows_disk_use = scope.allows_disk_use;
+  plan.scan.set_let_variables(std::move(subquery.let_variables));
+  adopt_pipeline(std::move(subquery.plan), plan);
+  co_return co_await open_source(context, plan);
+}
+
+}  // namespace waybill::router
