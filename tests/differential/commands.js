@@ -308,7 +308,11 @@ const generators = [
   ],
   ...[generateSummary, generateAggregate, generateAggregate, generateCall, generateCall],
   ...[generateUpdate, generateUpdate, generateUpdate, generateUpdate, generateFindAndModify],
-  ...[generateFindAndModify, generateInsert, generateDelete],
+  ...[
+    generateFindAndModify,
+    (/** @type {Random} */ random) => generateInsert(random),
+    generateDelete,
+  ],
   ...[generatePlannedFind, generateReport, generateReport],
 ];
 

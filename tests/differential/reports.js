@@ -88,7 +88,8 @@ function generateGraphLookup(random, from) {
     from,
     startWith: `$${start}`,
     connectFromField,
-    connectToField: random.choose([generatePath(random, 0), '_id']),
+    // What null reaches through an array of documents depends on MongoDB's cache.
+    connectToField: random.choose([...fieldNames, '_id']),
     as: 'r',
     ...random.maybe(50, { maxDepth: random.drawInteger(3) }),
     ...random.maybe(50, { depthField: 'depth' }),

@@ -118,8 +118,10 @@ class GraphLookup final : public Join {
 
   // Unlike an equality, null does not lead to the documents that lack the field.
   bool is_connected(DocumentView row, ValueView value) const {
-    return !value.is_null() ||
-           std::ranges::any_of(list_leaf_values(row, specification_.to_path), &ValueView::is_null);
+    if (!value.is_null()) return true;
+    const Result<bool> exists = MatchEvaluator().match_document(
+        {.kind = MatchKind::exists, .path = specification_.to_path}, row);
+    return exists.ok() && *exists;
   }
 
   GraphSpecification specification_;
