@@ -91,18 +91,8 @@ rocksdb::Options make_options(rocksdb::Env& environment,
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
   options.statistics = make_block_read_monitor();
   options.compression = rocksdb::kLZ4Compression;
-  // Each write is flushed at once, so the memtable never holds more than one batch.
-  options.write_buffer_size = gibibyte;
-  options.arena_block_size = 256 * kibibyte;
-  options.enable_blob_files = true;
-  options.min_blob_size = 512;
-  options.blob_file_size = 128 * mebibyte;
-  options.blob_compression_type = rocksdb::kLZ4Compression;
-  options.enable_blob_garbage_collection = true;
-  options.blob_garbage_collection_force_threshold = 0.5;
-  options.blob_compaction_readahead_size = burst_bytes;
-  // The write stalls of level 0 would block a write-back without reporting its progress.
-  options.level0_slowdown_writes_trigger = options.level0_stop_writes_trigger = 1000;
+  // RocksDB's own memtable stays empty.
+  options.write_buffer_size = 64 * kibibyte;
   options.level_compaction_dynamic_level_bytes = true;
   options.level0_file_num_compaction_trigger = compaction_trigger_file_count;
   options.max_bytes_for_level_base = base_level_bytes;
@@ -329,21 +319,33 @@ class RocksDbEngine final : public Engine {
     return {};
   }
 
-  // Only a flush separates values into blob files, so a batch passes through RocksDB's memtable.
+  // A batch is already sorted, so it becomes a table file without passing through RocksDB's
+  // memtable.
   Status write(const EngineBatch& batch) override {
+    const std::string path = fmt::format("{}/{}", database_->GetName(), batch_file_name);
     RETURN_IF_ERROR(error_listener_->check_manifest());
+    // After a crash, a leftover file may be a second link to a live table.
+    if (unlink(path.c_str()) != 0 && errno != ENOENT) return make_system_error("unlink", path);
     const std::uint64_t min_bypassing_bytes =
         std::max(burst_bytes, read_bytes_.exchange(0) * cached_file_read_divisor);
     policy_.bypasses_page_cache =
         policy_.has_direct_lookups ||
         (!batch.hints.is_read_expected && exceeds_size(batch, min_bypassing_bytes));
-    is_bulk_ = batch.hints.is_bulk;
-    if (is_bulk_) policy_.compaction_weight = 0;
-    wait_for_compaction(batch.hints);
-    RETURN_IF_ERROR(write_to_memtable(batch));
-    RETURN_IF_ERROR(convert_status(database_->Flush({})));
+    const absl::Cleanup free_extents = [&] { policy_.batch_extents = {}; };
+    Status written = write_table_file(database_->GetOptions(), policy_, batch, path);
+    if (written.ok()) {
+      is_bulk_ = batch.hints.is_bulk;
+      if (is_bulk_) policy_.compaction_weight = 0;
+      wait_for_compaction(batch.hints);
+      written = ingest_file(path);
+    }
+    if (!written.ok()) {
+      // The file may have taken the last free bytes.
+      unlink(path.c_str());
+      if (policy_.ballast) policy_.ballast->restore_released_bytes();
+    }
     resize_block_cache();
-    return {};
+    return written;
   }
 
   std::unique_ptr<EngineSnapshot> create_snapshot() override {
@@ -367,7 +369,7 @@ class RocksDbEngine final : public Engine {
 
   EngineStatistics run_maintenance(bool is_disk_full) override {
     using Properties = rocksdb::DB::Properties;
-    const EngineStatistics statistics{get_file_bytes(),
+    const EngineStatistics statistics{get_property(Properties::kLiveSstFilesSize),
                                       std::uint64_t(count_level0_files()),
                                       get_property(Properties::kEstimatePendingCompactionBytes)};
     limit_trash();
@@ -397,19 +399,20 @@ class RocksDbEngine final : public Engine {
   }
 
  private:
-  // Nothing is durable before the flush, so the parts are still one atomic write.
-  Status write_to_memtable(const EngineBatch& batch) {
-    rocksdb::WriteOptions options;
-    options.disableWAL = true;
-    for (const KeyRange& range : batch.removed_ranges) {
-      RETURN_IF_ERROR(convert_status(database_->DeleteRange(
-          options, database_->DefaultColumnFamily(), range.begin, range.end)));
-    }
-    for (const auto& [key, value] : batch.entries) {
-      RETURN_IF_ERROR(convert_status(value ? database_->Put(options, key, *value)
-                                           : database_->Delete(options, key)));
-      if (batch.hints.step_count != nullptr) ++*batch.hints.step_count;
-    }
+  // Without a snapshot, RocksDB 7.8 may give the file an old sequence number, and a compaction then
+  // keeps the overwritten values. Or it gives 0, and a compaction drops the file's keys. See
+  // journal/rocksdb_version.md.
+  Status ingest_file(const std::string& path) {
+    const rocksdb::ManagedSnapshot snapshot(database_.get());
+    const rocksdb::SequenceNumber previous_number = database_->GetLatestSequenceNumber();
+    rocksdb::IngestExternalFileOptions options;
+    options.move_files = true;
+    options.write_global_seqno = false;
+    const rocksdb::Status status = database_->IngestExternalFile({path}, options);
+    RETURN_IF_ERROR(error_listener_->check_manifest());
+    RETURN_IF_ERROR(convert_status(status));
+    CHECK(database_->GetLatestSequenceNumber() > previous_number,
+          "an ingested file got no sequence number above {}", previous_number);
     return {};
   }
 
@@ -422,7 +425,7 @@ class RocksDbEngine final : public Engine {
   }
 
   void choose_lookup_mode() {
-    const std::uint64_t file_bytes = get_file_bytes();
+    const std::uint64_t file_bytes = get_property(rocksdb::DB::Properties::kLiveSstFilesSize);
     policy_.has_direct_lookups = page_cache_bytes_ < file_bytes / useful_page_cache_divisor;
     if (policy_.has_direct_lookups) policy_.bypasses_page_cache = true;
   }
@@ -446,11 +449,6 @@ class RocksDbEngine final : public Engine {
     std::uint64_t value = 0;
     database_->GetIntProperty(name, &value);
     return value;
-  }
-
-  std::uint64_t get_file_bytes() const {
-    return get_property(rocksdb::DB::Properties::kLiveSstFilesSize) +
-           get_property(rocksdb::DB::Properties::kLiveBlobFileSize);
   }
 
   int count_level0_files() const {

@@ -310,7 +310,7 @@ class TableFileSystem final : public rocksdb::FileSystemWrapper {
   IOStatus create_file(const std::string& path, const rocksdb::FileOptions& options,
                        std::unique_ptr<rocksdb::FSWritableFile>* result,
                        rocksdb::IODebugContext* context) {
-    if (policy_.bypasses_page_cache && (is_table_path(path) || path.ends_with(".blob"))) {
+    if (policy_.bypasses_page_cache && is_table_path(path)) {
       rocksdb::FileOptions direct_options = options;
       direct_options.use_direct_writes = true;
       // This fails on a file system without direct I/O. Any other error recurs below.
