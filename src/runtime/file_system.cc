@@ -4,6 +4,16 @@
 
 namespace waybill {
 
+char* AlignedMemory::reserve_bytes(std::size_t byte_count) {
+  if (!storage_ || capacity_ < byte_count) {
+    // NOLINTNEXTLINE(*-avoid-c-arrays)
+    storage_ = std::make_unique_for_overwrite<char[]>(byte_count + direct_io_alignment);
+    capacity_ = byte_count;
+  }
+  const auto address = reinterpret_cast<std::uintptr_t>(storage_.get());
+  return storage_.get() + (align_to_direct_io(address) - address);
+}
+
 Result<std::string> read_file(FileSystem& file_system, const std::string& path) {
   ASSIGN_OR_RETURN(const auto file, file_system.open_file(path, OpenMode::read_only));
   ASSIGN_OR_RETURN(const std::uint64_t size, file->get_size());

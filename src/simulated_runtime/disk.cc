@@ -157,6 +157,15 @@ Status Disk::create_directories(std::string_view path) {
   return {};
 }
 
+Status Disk::link_file(std::string_view source, std::string_view target) {
+  ASSIGN_OR_RETURN(EntryChange addition, locate_entry(target));
+  addition.inode = find_inode(source);
+  if (!addition.inode) return make_missing_path_error(source);
+  if (find_inode(target)) return make_error(ErrorCode::io_error, "link target {} exists", target);
+  apply_operation({addition});
+  return {};
+}
+
 Status Disk::rename_path(std::string_view source, std::string_view target) {
   ASSIGN_OR_RETURN(const EntryChange removal, locate_entry(source));
   ASSIGN_OR_RETURN(EntryChange addition, locate_entry(target));

@@ -79,6 +79,7 @@ class Disk {
   std::shared_ptr<Inode> find_inode(std::string_view path) const;
   Result<std::shared_ptr<Inode>> create_file(std::string_view path);
   Status create_directories(std::string_view path);
+  Status link_file(std::string_view source, std::string_view target);
   Status rename_path(std::string_view source, std::string_view target);
   void remove_path(std::string_view path);
   Status sync_directory(std::string_view path);

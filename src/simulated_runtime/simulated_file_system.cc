@@ -16,6 +16,23 @@ class SimulatedFileSystem::OpenFile final : public File {
     return inode_->content.substr(std::min<std::uint64_t>(offset, inode_->content.size()), size);
   }
 
+  // A deterministic quarter of the attempts fail.
+  bool read_from_cache(std::uint64_t offset, std::span<char> target) override {
+    if ((offset + ++cache_read_count_) % 4 == 0) return false;
+    const Result<std::string> bytes = read_at(offset, target.size());
+    return bytes.ok() && bytes->copy(target.data(), target.size()) == target.size();
+  }
+
+  Result<std::string_view> read_extent(std::uint64_t offset, std::span<char> target) {
+    const Result<std::string> bytes = read_at(offset, target.size());
+    if (!bytes.ok()) return Error{ErrorCode::corruption, bytes.error().message};
+    if (bytes->size() < target.size()) {
+      return make_error(ErrorCode::corruption, "{} ends before offset {}", path_,
+                        offset + target.size());
+    }
+    return std::string_view(target.data(), bytes->copy(target.data(), target.size()));
+  }
+
   Status write_at(std::uint64_t offset, std::string_view bytes) override {
     const bool is_direct = mode_ == OpenMode::direct || mode_ == OpenMode::direct_synchronous;
     const auto address = reinterpret_cast<std::uintptr_t>(bytes.data());
@@ -59,7 +76,7 @@ class SimulatedFileSystem::OpenFile final : public File {
   DiskFaults& get_faults() { return owner_.disk_.get_faults(); }
 
   Status begin_modification() {
-    if (mode_ == OpenMode::read_only) {
+    if (is_read_only(mode_)) {
       return make_error(ErrorCode::io_error, "the file was opened read-only");
     }
     return owner_.begin_modification();
@@ -69,13 +86,14 @@ class SimulatedFileSystem::OpenFile final : public File {
   std::string path_;
   std::shared_ptr<Inode> inode_;
   OpenMode mode_;
+  std::uint64_t cache_read_count_ = 0;
 };
 
 Result<std::unique_ptr<File>> SimulatedFileSystem::open_file(const std::string& path,
                                                              OpenMode mode) {
   std::shared_ptr<Inode> inode = disk_.find_inode(path);
-  if (!inode && mode == OpenMode::read_only) {
-    return make_error(ErrorCode::not_found, "file {} does not exist", path);
+  if (!inode && is_read_only(mode)) {
+    return make_error(mode == OpenMode::read_only ? ErrorCode::not_found : ErrorCode::corruption, "file {} does not exist", path);
   }
   if (!inode) {
     RETURN_IF_ERROR(begin_modification());
@@ -83,6 +101,22 @@ Result<std::unique_ptr<File>> SimulatedFileSystem::open_file(const std::string& 
   }
   if (inode->is_directory) return make_error(ErrorCode::io_error, "{} is a directory", path);
   return std::make_unique<OpenFile>(*this, path, std::move(inode), mode);
+}
+
+void SimulatedFileSystem::read_extents(std::span<ExtentRead> reads, bool /*is_direct*/,
+                                       AlignedMemory& memory) {
+  std::size_t total_bytes = 0;
+  for (const ExtentRead& read : reads) total_bytes += read.size;
+  char* buffer = memory.reserve_bytes(total_bytes);
+  for (ExtentRead& read : reads) {
+    read.bytes = static_cast<OpenFile*>(read.file)->read_extent(read.offset, {buffer, read.size});
+    buffer += read.size;
+  }
+}
+
+Status SimulatedFileSystem::link_file(const std::string& source, const std::string& target) {
+  RETURN_IF_ERROR(begin_modification());
+  return disk_.link_file(source, target);
 }
 
 Status SimulatedFileSystem::create_directories(const std::string& path) {

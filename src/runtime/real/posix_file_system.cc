@@ -7,83 +7,32 @@
 #include <algorithm>
 #include <filesystem>
 
-#include "base/bytes.h"
+#include "runtime/real/posix_file.h"
 #include "runtime/real/resource_shortage.h"
 
 namespace waybill {
-namespace {
-
-// The kernel may have dropped the dirty pages, so a sync that failed for lack of space must not be
-// repeated like a write.
-Error make_sync_error(std::string_view operation, std::string_view target) {
-  Error error = make_system_error(operation, target);
-  if (error.code == ErrorCode::out_of_disk_space) error.code = ErrorCode::io_error;
-  return error;
-}
-
-class PosixFile final : public File {
- public:
-  PosixFile(FileDescriptor descriptor, std::string path)
-      : descriptor_(std::move(descriptor)), path_(std::move(path)) {}
-
-  Result<std::string> read_at(std::uint64_t offset, std::size_t size) override {
-    // A caller that reads large pieces sets the pace itself. The kernel's readahead would queue up
-    // to 8 MiB on the device at once, ahead of requests.
-    if (size >= 128 * kibibyte) ::posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_RANDOM);
-    std::string bytes(size, '\0');
-    std::size_t total = 0;
-    while (total < size) {
-      const ssize_t count = TEMP_FAILURE_RETRY(::pread(
-          descriptor_.get(), &bytes[total], size - total, static_cast<off_t>(offset + total)));
-      if (count < 0) return make_system_error("read", path_);
-      if (count == 0) break;
-      total += count;
-    }
-    bytes.resize(total);
-    return bytes;
-  }
-
-  Status write_at(std::uint64_t offset, std::string_view bytes) override {
-    while (!bytes.empty()) {
-      const ssize_t count = TEMP_FAILURE_RETRY(
-          ::pwrite(descriptor_.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset)));
-      if (count < 0) return make_system_error("write", path_);
-      bytes.remove_prefix(count);
-      offset += count;
-    }
-    return {};
-  }
-
-  Status sync() override {
-    if (::fdatasync(descriptor_.get()) != 0) return make_sync_error("sync", path_);
-    return {};
-  }
-
-  Status truncate(std::uint64_t size) override {
-    if (::ftruncate(descriptor_.get(), static_cast<off_t>(size)) == 0) return {};
-    return make_system_error("truncate", path_);
-  }
-
-  Result<std::uint64_t> get_size() override {
-    struct stat attributes{};
-    if (::fstat(descriptor_.get(), &attributes) != 0) return make_system_error("stat", path_);
-    return static_cast<std::uint64_t>(attributes.st_size);
-  }
-
- private:
-  FileDescriptor descriptor_;
-  std::string path_;
-};
-
-}  // namespace
 
 Result<std::unique_ptr<File>> PosixFileSystem::open_file(const std::string& path, OpenMode mode) {
-  int flags = mode == OpenMode::read_only ? O_RDONLY : O_RDWR | O_CREAT;
+  int flags = is_read_only(mode) ? O_RDONLY : O_RDWR | O_CREAT;
   if (mode == OpenMode::direct) flags |= O_DIRECT;
   if (mode == OpenMode::direct_synchronous) flags |= O_DIRECT | O_DSYNC;
   FileDescriptor descriptor = open_descriptor(path, flags);
+  if (mode == OpenMode::random_access) {
+    if (!descriptor.is_open()) return make_read_error("open", path);
+    ::posix_fadvise(descriptor.get(), 0, 0, POSIX_FADV_RANDOM);
+  }
   if (!descriptor.is_open()) return make_system_error("open", path);
   return std::make_unique<PosixFile>(std::move(descriptor), path);
+}
+
+void PosixFileSystem::read_extents(std::span<ExtentRead> reads, bool is_direct,
+                                   AlignedMemory& memory) {
+  read_posix_extents(reads, is_direct, memory);
+}
+
+Status PosixFileSystem::link_file(const std::string& source, const std::string& target) {
+  if (::link(source.c_str(), target.c_str()) != 0) return make_system_error("link", source);
+  return {};
 }
 
 Status PosixFileSystem::create_directories(const std::string& path) {

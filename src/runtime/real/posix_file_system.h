@@ -8,6 +8,8 @@ namespace waybill {
 class PosixFileSystem final : public FileSystem {
  public:
   Result<std::unique_ptr<File>> open_file(const std::string& path, OpenMode mode) override;
+  void read_extents(std::span<ExtentRead> reads, bool is_direct, AlignedMemory& memory) override;
+  Status link_file(const std::string& source, const std::string& target) override;
   Status create_directories(const std::string& path) override;
   Result<std::vector<std::string>> list_directory(const std::string& path) override;
   Status rename_path(const std::string& source, const std::string& target) override;

@@ -30,6 +30,11 @@ class ContendedDisk final : public FileSystem {
     free_bytes_ -= size - std::exchange(file_bytes_, size);
     return {};
   }
+  void read_extents(std::span<ExtentRead> /*reads*/, bool /*is_direct*/,
+                    AlignedMemory& /*memory*/) override {}
+  Status link_file(const std::string& /*source*/, const std::string& /*target*/) override {
+    return {};
+  }
   Status create_directories(const std::string& /*path*/) override { return {}; }
   Result<std::vector<std::string>> list_directory(const std::string& /*path*/) override {
     return std::vector<std::string>();
@@ -58,6 +63,9 @@ class ContendedDisk final : public FileSystem {
     Result<std::uint64_t> get_size() override { return disk_.file_bytes_; }
     Result<std::string> read_at(std::uint64_t /*offset*/, std::size_t /*size*/) override {
       return std::string();
+    }
+    bool read_from_cache(std::uint64_t /*offset*/, std::span<char> /*target*/) override {
+      return false;
     }
     Status write_at(std::uint64_t /*offset*/, std::string_view /*bytes*/) override { return {}; }
 

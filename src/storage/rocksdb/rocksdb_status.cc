@@ -1,23 +1,14 @@
 #include "storage/rocksdb/rocksdb_status.h"
 
-#include <algorithm>
-#include <array>
 #include <cerrno>
 
+#include "runtime/real/posix_file.h"
 #include "runtime/real/resource_shortage.h"
 
 namespace waybill::storage {
 namespace {
 
-// Every other errno blames the file or its device, such as EIO, EUCLEAN, EBADMSG and ENODATA.
-constexpr std::array process_error_numbers = {EACCES, EAGAIN, EDQUOT,  EFBIG,  EINTR,
-                                              EMFILE, ENFILE, ENOBUFS, ENOLCK, ENOMEM,
-                                              ENOSPC, EPERM,  EROFS};
 constexpr int max_error_number = EHWPOISON;
-
-bool is_damage(int error_number) {
-  return error_number != 0 && std::ranges::count(process_error_numbers, error_number) == 0;
-}
 
 // Returns zero if `status` names no errno. RocksDB keeps only its text.
 int find_error_number(const rocksdb::Status& status) {
@@ -37,7 +28,7 @@ Status convert_status(const rocksdb::Status& status) {
   if (status.IsIncomplete()) return Error{ErrorCode::unavailable};
   const int error_number = find_error_number(status);
   ErrorCode code = ErrorCode::io_error;
-  if (status.IsCorruption() || status.IsPathNotFound() || is_damage(error_number)) {
+  if (status.IsCorruption() || status.IsPathNotFound() || is_damage_error_number(error_number)) {
     code = ErrorCode::corruption;
   }
   if (status.IsNoSpace() || error_number == EDQUOT) code = ErrorCode::out_of_disk_space;
@@ -48,7 +39,7 @@ rocksdb::IOStatus make_read_status(std::string_view operation, std::string_view 
                                    int error_number) {
   const std::string message = make_system_error(operation, path, error_number).message;
   if (error_number == ENOENT) return rocksdb::IOStatus::PathNotFound(message);
-  return is_damage(error_number) ? rocksdb::IOStatus::Corruption(message)
+  return is_damage_error_number(error_number) ? rocksdb::IOStatus::Corruption(message)
                                  : rocksdb::IOStatus::IOError(message);
 }
 

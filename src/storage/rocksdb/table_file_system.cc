@@ -46,7 +46,7 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
  public:
   TableFile(FileDescriptor file, std::string path, std::uint64_t file_bytes, FileExtents extents,
             const TablePolicy& policy)
-      : file_(std::make_shared<ReadableFile>(std::move(file))),
+      : file_(std::make_shared<PosixFile>(std::move(file), path)),
         path_(std::move(path)),
         file_bytes_(file_bytes),
         extents_(std::move(extents)),
@@ -119,11 +119,7 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
       if (block) return block->copy(buffer, size) == size;
     }
     // The blocking read reports real errors, and serves file systems without RWF_NOWAIT.
-    const iovec target{buffer, size};
-    if (!DirectLookupScope::is_set() &&
-        preadv2(file_->get_descriptor(), &target, 1, off_t(offset), RWF_NOWAIT) == ssize_t(size)) {
-      return true;
-    }
+    if (!DirectLookupScope::is_set() && file_->read_from_cache(offset, {buffer, size})) return true;
     if (batch != nullptr) batch->add_block(file_, offset, size);
     return false;
   }
@@ -141,7 +137,7 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
     return std::size_t(std::max<ssize_t>(count, 0));
   }
 
-  std::shared_ptr<const ReadableFile> file_;
+  std::shared_ptr<PosixFile> file_;
   std::string path_;
   std::uint64_t file_bytes_;
   FileExtents extents_;
