@@ -75,6 +75,7 @@ Status Node::start_member(storage::EngineFactory engine_factory) {
                                         std::move(engine_factory), settings_.storage,
                                         replication::make_log_check(runtime_.get_file_system(),
                                                                     make_replication_options())));
+  store_->set_version_source([this] { return directory_cluster_.version; });
   if (settings_.role == Role::shard) {
     shard::Options options = settings_.shard;
     options.replication = make_replication_options();

@@ -28,6 +28,11 @@ std::vector<Setting> list_process_settings(Settings& settings) {
       {"max_replay_bytes", Bytes{&settings.storage.max_replay_bytes},
        "Applied data after which storage is made durable; bounds the replay at a restart",
        mebibyte},
+      {"min_file_value_bytes", Bytes{&settings.storage.min_file_value_bytes},
+       "A document of at least this size is stored in a value file; 1MiB keeps every new one in "
+       "the "
+       "table files",
+       1},
       {"range_removal_delay_ms", &settings.storage.range_removal_delay,
        "Longest time until a dropped collection or index is written back, which frees its space"},
       {"maintenance_bytes_per_second", Bytes{&settings.storage.maintenance_bytes_per_second},

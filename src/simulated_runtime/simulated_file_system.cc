@@ -93,7 +93,8 @@ Result<std::unique_ptr<File>> SimulatedFileSystem::open_file(const std::string& 
                                                              OpenMode mode) {
   std::shared_ptr<Inode> inode = disk_.find_inode(path);
   if (!inode && is_read_only(mode)) {
-    return make_error(mode == OpenMode::read_only ? ErrorCode::not_found : ErrorCode::corruption, "file {} does not exist", path);
+    return make_error(mode == OpenMode::read_only ? ErrorCode::not_found : ErrorCode::corruption,
+                      "file {} does not exist", path);
   }
   if (!inode) {
     RETURN_IF_ERROR(begin_modification());

@@ -26,6 +26,9 @@ enum class ReadMode : std::uint8_t {
   memory_only,
   // Blocking, for one pass over a long range: reads ahead, and around the page cache.
   streaming,
+  // Blocking, for a scan with CachePolicy::bypass that uses only the keys and the sizes of the
+  // values. A value's bytes are unspecified, which saves reading the value files.
+  sizes,
 };
 
 // Nullopt stands for a value that was not read.
@@ -66,6 +69,8 @@ struct EngineBatch {
     std::string_view key;
     // Nullopt removes the key.
     std::optional<std::string_view> value;
+
+    std::size_t get_byte_count() const { return key.size() + (value ? value->size() : 0); }
   };
 
   std::vector<KeyRange> removed_ranges;
@@ -84,6 +89,9 @@ struct EngineStatistics {
   // The files that are not compacted yet, each of which every read consults.
   std::uint64_t level0_file_count = 0;
   std::uint64_t pending_compaction_bytes = 0;
+  bool is_requested_compaction_pending = false;
+  // An operator has asked for a full compaction since the last call.
+  bool has_operator_request = false;
 };
 
 class Engine {
@@ -104,6 +112,9 @@ class Engine {
   // Adapts the speed of compactions, and frees the space of removed data. Call it periodically,
   // never during a write.
   virtual EngineStatistics run_maintenance(bool /*is_disk_full*/) { return {}; }
+  // Frees the space of the overwritten values in `range` in the background. Requires that the last
+  // run_maintenance found no such request pending. Does not block.
+  virtual void request_compaction(KeyRange /*range*/) {}
   // Returns the damage, if any, that background work has found since the last call. Does not block.
   virtual Status take_background_damage() { return {}; }
   // Memory beyond the `cache_bytes` of EngineResources, for data that cannot be evicted. Does not
@@ -114,13 +125,14 @@ class Engine {
 };
 
 struct EngineResources {
-  // `metadata` is the state's value of the empty key, or empty.
-  using StateCheck = std::function<Status(std::string_view metadata)>;
+  using StateCheck = std::function<Status(const EngineSnapshot& state)>;
 
   // Bounds the engine's own caches.
   std::uint64_t cache_bytes = 0;
   // The memory that the page cache can have at most.
   std::uint64_t page_cache_bytes = UINT64_MAX;
+  // The usual size of a full batch, before its large values go to value files.
+  std::uint64_t batch_bytes = gibibyte;
   // Paces the engine's background work.
   std::shared_ptr<RateLimiter> limiter = std::make_shared<RateLimiter>();
   // If set, it makes room for the engine's writes on a disk without free space.
@@ -141,6 +153,8 @@ struct EngineFactory {
   std::function<Status(const std::string& directory, const std::string& name,
                        const EngineResources& resources)>
       verify_file;
+  // False in the simulator, where a job cannot sleep to pace its I/O.
+  bool has_real_threads = false;
 };
 
 }  // namespace waybill::storage

@@ -30,6 +30,10 @@ struct Options {
   double max_probe_failure_share = 0.5;
   // A larger value is stored in chunks of this size. At least 1.
   std::uint32_t value_chunk_bytes = 512 * kibibyte;
+  // A value or a chunk of at least this size is stored in a value file. At least 1.
+  std::uint64_t min_file_value_bytes = kibibyte;
+  // See ValueFileOptions.
+  std::uint32_t max_value_file_bytes = 64 * mebibyte;
   // The LoadBudget is a sixteenth of cache_bytes, and at least this: two of the largest documents.
   std::uint64_t min_load_budget_bytes = 32 * mebibyte;
   // Entries per copy-on-write page of a memtable, from 2 to 64.

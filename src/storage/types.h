@@ -13,7 +13,7 @@ namespace waybill::storage {
 
 // Keys are non-empty byte strings in unsigned lexicographic order. The empty key holds the
 // Store's own metadata. Keys that start with byte 0x00 belong to replication, and those that
-// start with 0xFF 0xFF to ChunkedValues.
+// start with 0xFF 0xFF to ChunkedValues and ValueFileEngine.
 
 // Immutable shared bytes. Null means that the key is absent; an empty string is a value.
 using Value = std::shared_ptr<const std::string>;

@@ -7,7 +7,7 @@ async function listTables(member) {
   const store = path.join(member.data_directory, 'store');
   const names = await readdir(store, { recursive: true });
   return names
-    .filter((name) => /^engine-.*\.sst$/.test(name))
+    .filter((name) => /^engine-.*\.(sst|values)$/.test(name))
     .map((name) => path.join(store, name));
 }
 

@@ -41,6 +41,20 @@ struct PendingRead {
     is_finished = true;
   }
 
+  // These three are of a direct read, and require the file's direct descriptor.
+  std::uint64_t get_aligned_offset() const {
+    return read->offset - read->offset % get_file().get_direct_alignment();
+  }
+  std::uint64_t get_aligned_size() const {
+    const std::uint64_t alignment = get_file().get_direct_alignment();
+    return (read->offset + read->size - get_aligned_offset() + alignment - 1) / alignment *
+           alignment;
+  }
+  void finish_if_complete(std::int64_t read_bytes) {
+    const std::uint64_t padding_bytes = read->offset - get_aligned_offset();
+    if (read_bytes >= std::int64_t(padding_bytes + read->size)) finish(buffer + padding_bytes);
+  }
+
   ExtentRead* read = nullptr;
   // Whole pages that can hold the extent at any alignment.
   char* buffer = nullptr;
@@ -51,8 +65,16 @@ std::size_t get_buffer_bytes(const ExtentRead& read) {
   return align_to_direct_io(read.offset % direct_io_alignment + read.size);
 }
 
-// Leaves a read unfinished if it fails, or if the system does not allow it.
+// These two leave a read unfinished if it fails, or if the system does not allow it.
+void read_one_directly(PendingRead& pending) {
+  const int descriptor = pending.get_file().get_direct_descriptor();
+  if (descriptor < 0) return;
+  pending.finish_if_complete(::pread(descriptor, pending.buffer, pending.get_aligned_size(),
+                                     off_t(pending.get_aligned_offset())));
+}
+
 void read_directly(std::span<PendingRead> reads) {
+  if (reads.size() == 1) return read_one_directly(reads.front());
   thread_local const AsynchronousContext context;
   if (context.id == 0) return;
   std::array<iocb, max_parallel_read_count> requests;
@@ -62,15 +84,12 @@ void read_directly(std::span<PendingRead> reads) {
     const PendingRead& pending = reads[index];
     const int descriptor = pending.get_file().get_direct_descriptor();
     if (descriptor < 0) continue;
-    const std::uint64_t alignment = pending.get_file().get_direct_alignment();
-    const std::uint64_t padding_bytes = pending.read->offset % alignment;
-    const std::uint64_t block_count = (padding_bytes + pending.read->size - 1) / alignment + 1;
     requests[index] = {.aio_data = index,
                        .aio_lio_opcode = IOCB_CMD_PREAD,
                        .aio_fildes = std::uint32_t(descriptor),
                        .aio_buf = reinterpret_cast<std::uintptr_t>(pending.buffer),
-                       .aio_nbytes = block_count * alignment,
-                       .aio_offset = std::int64_t(pending.read->offset - padding_bytes)};
+                       .aio_nbytes = pending.get_aligned_size(),
+                       .aio_offset = std::int64_t(pending.get_aligned_offset())};
     request_pointers[request_count++] = &requests[index];
   }
   if (request_count == 0) return;
@@ -83,12 +102,7 @@ void read_directly(std::span<PendingRead> reads) {
     CHECK(event_count >= 0 || errno == EINTR, "{}",
           make_system_error("io_getevents", "direct reads").message);
     for (long index = 0; index < event_count; ++index, --pending_count) {
-      PendingRead& pending = reads[events[index].data];
-      const std::uint64_t padding_bytes =
-          pending.read->offset % pending.get_file().get_direct_alignment();
-      if (events[index].res >= std::int64_t(padding_bytes + pending.read->size)) {
-        pending.finish(pending.buffer + padding_bytes);
-      }
+      reads[events[index].data].finish_if_complete(events[index].res);
     }
   }
 }

@@ -16,7 +16,8 @@ struct IntervalScan {
       read_bytes += document.size();
       return read_bytes < batch_bytes;
     };
-    RETURN_IF_ERROR(snapshot.visit_range(remaining, storage::Direction::ascending, visit));
+    RETURN_IF_ERROR(snapshot.visit_range(remaining, storage::Direction::ascending, visit,
+                                         storage::ReadMode::sizes));
     remaining.begin = get_next_key(schema->make_document_key(last_key));
     return read_bytes >= batch_bytes;
   }

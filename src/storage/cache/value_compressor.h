@@ -1,13 +1,12 @@
 #pragma once
 
 #include <cstdint>
-#include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 
+#include "storage/lz4_codec.h"
 #include "storage/types.h"
-
-union LZ4_stream_u;
 
 namespace waybill::storage {
 
@@ -19,9 +18,6 @@ class ValueCompressor {
   static constexpr std::size_t min_value_bytes = 256;
   static constexpr std::size_t max_value_bytes = 16 * 1024;
 
-  ValueCompressor();
-  ~ValueCompressor();
-
   // Returns null if the size is outside the bounds above, if compression saves less than a quarter,
   // or if the value went into the dictionary. For one thread.
   Value compress(std::string_view value);
@@ -29,10 +25,9 @@ class ValueCompressor {
   Value decompress(std::string_view bytes, std::size_t size) const;
 
  private:
-  // Constant once dictionary_stream_ exists.
+  // Constant once encoder_ exists.
   std::string dictionary_;
-  std::unique_ptr<LZ4_stream_u> dictionary_stream_;
-  std::unique_ptr<LZ4_stream_u> working_stream_;
+  std::optional<Lz4Encoder> encoder_;
 };
 
 }  // namespace waybill::storage

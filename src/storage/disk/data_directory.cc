@@ -6,14 +6,17 @@
 #include <optional>
 
 #include "base/bytes.h"
+#include "storage/values/value_file_engine.h"
 
 namespace waybill::storage {
 namespace {
 
 // Metadata layout, little-endian: u32 format version, u64 index, u64 term, u64 hybrid time.
-// Version 2 added ChunkedValues, so a store of version 1 is a valid one of version 2.
+// Version 2 added ChunkedValues, so a store of version 1 is a valid one of version 2. Version 3
+// added value files, and is written only by a store that may have them.
 constexpr std::uint32_t oldest_format_version = 1;
-constexpr std::uint32_t format_version = 2;
+constexpr std::uint32_t format_version_without_value_files = 2;
+constexpr std::uint32_t format_version = 3;
 constexpr std::size_t metadata_bytes = 28;
 constexpr std::string_view engine_prefix = "engine-";
 constexpr std::string_view discarded_prefix = "discarded-";
@@ -33,6 +36,11 @@ Result<AppliedPosition> decode_metadata(std::string_view bytes, const std::strin
   return AppliedPosition{load_little_endian<std::uint64_t>(&bytes[4]),
                          load_little_endian<std::uint64_t>(&bytes[12]),
                          load_little_endian<HybridTime>(&bytes[20])};
+}
+
+Result<AppliedPosition> read_position(const EngineSnapshot& state, const std::string& path) {
+  ASSIGN_OR_RETURN(const Value metadata, state.get("", ReadMode::blocking, CachePolicy::bypass));
+  return metadata ? decode_metadata(*metadata, path) : AppliedPosition();
 }
 
 std::optional<std::uint64_t> parse_generation(const std::string& name) {
@@ -68,9 +76,10 @@ class FailedEngine final : public Engine, public EngineSnapshot {
 
 }  // namespace
 
-std::string encode_metadata(const AppliedPosition& position) {
+std::string encode_metadata(const AppliedPosition& position, bool has_value_files) {
   std::string bytes;
-  append_little_endian(bytes, format_version);
+  append_little_endian(bytes,
+                       has_value_files ? format_version : format_version_without_value_files);
   append_little_endian(bytes, position.index);
   append_little_endian(bytes, position.term);
   append_little_endian(bytes, position.time);
@@ -80,19 +89,22 @@ std::string encode_metadata(const AppliedPosition& position) {
 EngineResources::StateCheck make_state_check(LogCheck check_log, std::string path) {
   if (!check_log) return {};
   return [check_log = std::move(check_log),
-          path = std::move(path)](std::string_view metadata) -> Status {
-    if (metadata.empty()) return check_log({});
-    ASSIGN_OR_RETURN(const AppliedPosition position, decode_metadata(metadata, path));
+          path = std::move(path)](const EngineSnapshot& state) -> Status {
+    ASSIGN_OR_RETURN(const AppliedPosition position, read_position(state, path));
     return check_log(position);
   };
 }
 
 DataDirectory::DataDirectory(FileSystem& file_system, std::string path,
-                             EngineFactory engine_factory, EngineResources resources)
+                             EngineFactory engine_factory, EngineResources resources,
+                             const ValueFileOptions& value_file_options)
     : file_system_(file_system),
       path_(std::move(path)),
       engine_factory_(std::move(engine_factory)),
-      resources_(std::move(resources)) {}
+      resources_(std::move(resources)),
+      value_file_options_(value_file_options) {
+  value_file_options_.may_sleep = engine_factory_.has_real_threads;
+}
 
 Result<OpenedEngine> DataDirectory::open_current_engine() {
   RETURN_IF_ERROR(file_system_.create_directories(path_));
@@ -158,6 +170,12 @@ Result<Checkpoint> DataDirectory::create_checkpoint(Engine& engine) {
   return checkpoint;
 }
 
+Status DataDirectory::verify_file(const std::string& directory, const std::string& name) const {
+  const std::optional<ValueFileId> id = ValueFileId::parse_name(name);
+  if (!id) return engine_factory_.verify_file(directory, name, resources_);
+  return verify_value_file({file_system_, directory, resources_, value_file_options_}, *id);
+}
+
 Status DataDirectory::open_staged_checkpoint(const AppliedPosition& position) {
   // Opening may rewrite files, so a resumed copy must not find them in the staging directory.
   const std::string path = path_ + "/installing";
@@ -197,13 +215,13 @@ Status DataDirectory::remove_obsolete_files() {
   return last_failure;
 }
 
-Result<std::unique_ptr<Engine>> DataDirectory::open_assembly_engine() const {
+Result<std::unique_ptr<ValueFileEngine>> DataDirectory::open_assembly_engine() const {
   RETURN_IF_ERROR(file_system_.create_directories(get_assembly_path()));
   // The ballast is for the current engine.
   EngineResources resources = resources_;
   resources.ballast = nullptr;
   resources.cache_bytes = 0;
-  return engine_factory_.open_engine(get_assembly_path(), resources);
+  return open_value_files(get_assembly_path(), resources);
 }
 
 Status DataDirectory::discard_path(const std::string& path) const {
@@ -239,15 +257,20 @@ Result<OpenedEngine> DataDirectory::open_engine(const std::string& path) {
   const Result<bool> has_marker = file_system_.path_exists(get_damage_marker_path(generation_));
   OpenedEngine opened{.generation = generation_,
                       .has_damage_marker = !has_marker.ok() || *has_marker};
-  ASSIGN_OR_RETURN(opened.engine, engine_factory_.open_engine(path, resources_));
+  ASSIGN_OR_RETURN(opened.value_files, open_value_files(path, resources_));
+  opened.engine = opened.value_files;
   opened.snapshot = create_owning_snapshot(opened.engine);
-  ASSIGN_OR_RETURN(const Value metadata,
-                   opened.snapshot->get({}, ReadMode::blocking, CachePolicy::bypass));
-  if (metadata) {
-    ASSIGN_OR_RETURN(opened.position, decode_metadata(*metadata, path));
-  }
+  ASSIGN_OR_RETURN(opened.position, read_position(*opened.snapshot, path));
   ASSIGN_OR_RETURN(opened.chunked_values, ChunkedValues::load(*opened.engine));
   return opened;
+}
+
+Result<std::unique_ptr<ValueFileEngine>> DataDirectory::open_value_files(
+    const std::string& path, const EngineResources& resources) const {
+  ValueFileOptions options = value_file_options_;
+  // File numbers, which are added to the seed, have 32 bits.
+  options.random_seed += ++opening_count_ << 32;
+  return ValueFileEngine::open(file_system_, path, engine_factory_, resources, options);
 }
 
 }  // namespace waybill::storage

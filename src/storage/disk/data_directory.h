@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -8,8 +9,11 @@
 
 #include "runtime/file_system.h"
 #include "storage/store/chunked_values.h"
+#include "storage/values/options.h"
 
 namespace waybill::storage {
+
+class ValueFileEngine;
 
 struct Checkpoint {
   std::string directory;
@@ -20,6 +24,8 @@ struct Checkpoint {
 
 struct OpenedEngine {
   std::shared_ptr<Engine> engine;
+  // The same object, or null if it did not open.
+  std::shared_ptr<ValueFileEngine> value_files;
   std::shared_ptr<const EngineSnapshot> snapshot;
   std::shared_ptr<ChunkedValues> chunked_values = std::make_shared<ChunkedValues>();
   AppliedPosition position;
@@ -38,7 +44,7 @@ inline bool is_recoverable(const Error& error) {
 }
 
 // Returns the value of the empty key: the format version and `position`.
-std::string encode_metadata(const AppliedPosition& position);
+std::string encode_metadata(const AppliedPosition& position, bool has_value_files = false);
 
 // Succeeds if the caller's log can repeat every write after `position`. Blocks, on any thread.
 using LogCheck = std::function<Status(const AppliedPosition& position)>;
@@ -60,7 +66,7 @@ EngineResources::StateCheck make_state_check(LogCheck check_log, std::string pat
 class DataDirectory {
  public:
   DataDirectory(FileSystem& file_system, std::string path, EngineFactory engine_factory,
-                EngineResources resources);
+                EngineResources resources, const ValueFileOptions& value_file_options = {});
 
   // Damage and a full disk are no failures: they set OpenedEngine::open_error.
   Result<OpenedEngine> open_current_engine();
@@ -71,10 +77,8 @@ class DataDirectory {
   std::string get_assembly_path() const { return path_ + "/assembling"; }
   std::string get_engine_path(std::uint64_t generation) const;
   const std::string& get_path() const { return path_; }
-  // Calls EngineFactory::verify_file. Thread-safe.
-  Status verify_file(const std::string& directory, const std::string& name) const {
-    return engine_factory_.verify_file(directory, name, resources_);
-  }
+  // Reads a file of an engine or of a checkpoint, and verifies its checksums. Thread-safe.
+  Status verify_file(const std::string& directory, const std::string& name) const;
   // Moves the staged checkpoint to installing/ and checks that it opens at `position`.
   Status open_staged_checkpoint(const AppliedPosition& position);
   // Makes the verified checkpoint the current generation. After a failure, either may be current.
@@ -82,7 +86,7 @@ class DataDirectory {
   // Tries each older generation and each discarded directory, and returns the last failure.
   Status remove_obsolete_files();
   // Creates an empty engine at get_assembly_path(), which must not exist. Thread-safe.
-  Result<std::unique_ptr<Engine>> open_assembly_engine() const;
+  Result<std::unique_ptr<ValueFileEngine>> open_assembly_engine() const;
   // Removes `path`, or renames it if it holds a file that cannot be removed. Thread-safe.
   Status discard_path(const std::string& path) const;
   // Creates or removes the damage marker of `generation`. Thread-safe.
@@ -93,11 +97,16 @@ class DataDirectory {
   std::string get_empty_marker_path() const;
   Result<OpenedEngine> open_generation();
   Result<OpenedEngine> open_engine(const std::string& path);
+  Result<std::unique_ptr<ValueFileEngine>> open_value_files(const std::string& path,
+                                                            const EngineResources& resources) const;
 
   FileSystem& file_system_;
   std::string path_;
   EngineFactory engine_factory_;
   EngineResources resources_;
+  ValueFileOptions value_file_options_;
+  // Gives each opened engine another random seed.
+  mutable std::atomic<std::uint64_t> opening_count_ = 0;
   std::uint64_t generation_ = 1;
   std::uint64_t checkpoint_count_ = 0;
   bool is_empty_marker_removed_ = false;

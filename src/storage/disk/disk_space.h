@@ -33,6 +33,7 @@ class DiskSpace {
             SizeSource get_store_bytes, std::function<void()> handle_full);
 
   bool is_full() const { return free_bytes_ && *free_bytes_ < reserve_bytes_; }
+  bool is_low() const { return free_bytes_ && *free_bytes_ < 2 * reserve_bytes_; }
   // Fails with out_of_disk_space if is_full().
   Status check_free_space() const;
   const std::shared_ptr<Ballast>& get_ballast() const { return ballast_; }

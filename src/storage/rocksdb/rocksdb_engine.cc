@@ -52,14 +52,18 @@ constexpr double backlog_step_bytes = 128 * mebibyte;
 // All members of a shard compact at the same time, so a compaction that is not urgent takes this
 // multiple of its bytes from the I/O budget. Each step of its backlog halves that.
 constexpr double relaxed_compaction_weight = 4;
-// The first level holds at most a compressed level 0, and each further one this many times more.
-// The upper levels thus add a seventh to the live data. See journal/compaction_style.md.
-constexpr std::uint64_t base_level_bytes = 512 * mebibyte;
+// The first level holds about as much as a level 0 of pointers, and each further one this many
+// times more. The upper levels thus add a seventh to the live data. See journal/compaction_style.md
+// and journal/value_files.md.
+constexpr std::uint64_t base_level_divisor = 2;
+constexpr std::uint64_t min_base_level_bytes = 2 * mebibyte;
+constexpr std::uint64_t max_table_bytes = 64 * mebibyte;
+constexpr std::uint64_t max_compaction_bytes = 512 * mebibyte;
 constexpr int level_size_ratio = 8;
 // Level 0 must be compacted beside a deeper level or a removed range.
 constexpr int concurrent_compaction_count = 2;
 // Files are deleted in steps while no more than the inputs of the running compactions await that.
-constexpr std::uint64_t max_trash_bytes = concurrent_compaction_count * base_level_bytes;
+constexpr std::uint64_t max_trash_bytes = concurrent_compaction_count * max_compaction_bytes;
 // For RocksDB, any rate enables the steps, which the I/O budget then paces. Zero disables them.
 constexpr std::int64_t gradual_deletion_rate = INT64_MAX;
 // New files go through the page cache if the engine has served this part of a batch's size since
@@ -72,7 +76,8 @@ constexpr std::uint64_t min_block_cache_bytes = 512 * kibibyte;
 constexpr std::size_t block_bytes = 16 * kibibyte;
 
 rocksdb::Options make_options(rocksdb::Env& environment,
-                              std::shared_ptr<rocksdb::Cache> block_cache) {
+                              std::shared_ptr<rocksdb::Cache> block_cache,
+                              std::uint64_t batch_bytes) {
   rocksdb::BlockBasedTableOptions table;
   table.block_cache = std::move(block_cache);
   table.block_size = block_bytes;
@@ -95,10 +100,12 @@ rocksdb::Options make_options(rocksdb::Env& environment,
   options.write_buffer_size = 64 * kibibyte;
   options.level_compaction_dynamic_level_bytes = true;
   options.level0_file_num_compaction_trigger = compaction_trigger_file_count;
-  options.max_bytes_for_level_base = base_level_bytes;
+  options.max_bytes_for_level_base =
+      std::max(batch_bytes / base_level_divisor, min_base_level_bytes);
+  options.target_file_size_base = std::min(options.max_bytes_for_level_base, max_table_bytes);
   options.max_bytes_for_level_multiplier = level_size_ratio;
   // A compaction's inputs stay on the disk until it ends.
-  options.max_compaction_bytes = base_level_bytes;
+  options.max_compaction_bytes = max_compaction_bytes;
   options.max_background_compactions = concurrent_compaction_count;
   options.compaction_readahead_size = burst_bytes;
   options.access_hint_on_compaction_start = rocksdb::Options::NONE;
@@ -125,7 +132,7 @@ Status start_shared_threads() {
   static const Status status = []() -> Status {
     try {
       return convert_status(
-          rocksdb::DB::Open(make_options(*environment, make_block_cache(min_block_cache_bytes)),
+          rocksdb::DB::Open(make_options(*environment, make_block_cache(min_block_cache_bytes), 0),
                             "/shared-threads", &database));
     } catch (const std::system_error& error) {
       return make_system_error("create", "RocksDB's threads", error.code().value());
@@ -299,7 +306,8 @@ class RocksDbEngine final : public Engine {
     block_cache_ = make_block_cache(cache_bytes_);
     rocksdb::Options options;
     RETURN_IF_ERROR(convert_status(rocksdb::GetOptionsFromString(
-        make_options(*environment_, block_cache_), option_overrides, &options)));
+        make_options(*environment_, block_cache_, resources.batch_bytes), option_overrides,
+        &options)));
     options.table_properties_collector_factories = {make_yielding_collector(policy_),
                                                     make_removed_range_collector(),
                                                     make_key_sample_collector()};
@@ -307,7 +315,13 @@ class RocksDbEngine final : public Engine {
     options.info_log = make_info_log(directory);
     options.listeners.push_back(error_listener_);
     RETURN_IF_ERROR(check_current_file(*environment_, directory));
-    RETURN_IF_ERROR(truncate_torn_manifest_end(options, directory, resources.check_earlier_state));
+    const auto check_earlier_state = [&](rocksdb::DB& database) -> Status {
+      if (!resources.check_earlier_state) {
+        return make_error(ErrorCode::corruption, "no log holds the later writes");
+      }
+      return resources.check_earlier_state(RocksDbSnapshot(database, policy_, read_bytes_));
+    };
+    RETURN_IF_ERROR(truncate_torn_manifest_end(options, directory, check_earlier_state));
     rocksdb::DB* database = nullptr;
     RETURN_IF_ERROR(convert_status(rocksdb::DB::Open(options, directory, &database)));
     database_.reset(database);
@@ -369,17 +383,22 @@ class RocksDbEngine final : public Engine {
 
   EngineStatistics run_maintenance(bool is_disk_full) override {
     using Properties = rocksdb::DB::Properties;
-    const EngineStatistics statistics{get_property(Properties::kLiveSstFilesSize),
-                                      std::uint64_t(count_level0_files()),
-                                      get_property(Properties::kEstimatePendingCompactionBytes)};
+    EngineStatistics statistics{get_property(Properties::kLiveSstFilesSize),
+                                std::uint64_t(count_level0_files()),
+                                get_property(Properties::kEstimatePendingCompactionBytes)};
     limit_trash();
     error_listener_->resume_deletions(*database_);
-    reclaimer_->reclaim_space(is_disk_full);
+    statistics.has_operator_request = reclaimer_->reclaim_space(is_disk_full);
+    statistics.is_requested_compaction_pending = reclaimer_->has_request();
     choose_lookup_mode();
     is_bulk_ = is_bulk_ && statistics.pending_compaction_bytes > 0;
     policy_.compaction_weight = is_bulk_ || is_disk_full ? 0 : choose_compaction_weight();
     resize_block_cache();
     return statistics;
+  }
+
+  void request_compaction(KeyRange range) override {
+    reclaimer_->request_compaction(std::move(range));
   }
 
   Status verify_file_list() override { return verify_manifest_records(*database_); }
@@ -509,7 +528,7 @@ EngineFactory make_rocksdb_engine_factory(std::string option_overrides) {
     RETURN_IF_ERROR(engine->open(directory, resources, overrides));
     return std::unique_ptr<Engine>(std::move(engine));
   };
-  return {open_engine, verify_file};
+  return {open_engine, verify_file, /*has_real_threads=*/true};
 }
 
 }  // namespace waybill::storage

@@ -120,7 +120,9 @@ class RocksDbFaultTest : public RocksDbStoreTest {
   Result<std::unique_ptr<Engine>> open_engine() {
     EngineResources resources{mebibyte};
     resources.ballast = std::make_shared<Ballast>(get_file_system(), directory_ + "/absent");
-    resources.check_earlier_state = [this](std::string_view metadata) -> Status {
+    resources.check_earlier_state = [this](const EngineSnapshot& state) -> Status {
+      ASSIGN_OR_RETURN(const Value stored, state.get("", ReadMode::blocking, CachePolicy::bypass));
+      const std::string metadata = stored ? *stored : "";
       if (std::string(metadata) >= std::to_string(oldest_logged_version_)) return {};
       return make_error(ErrorCode::corruption, "the log does not continue from {}", metadata);
     };

@@ -40,7 +40,7 @@ rocksdb::IOStatus make_read_status(std::string_view operation, std::string_view 
   const std::string message = make_system_error(operation, path, error_number).message;
   if (error_number == ENOENT) return rocksdb::IOStatus::PathNotFound(message);
   return is_damage_error_number(error_number) ? rocksdb::IOStatus::Corruption(message)
-                                 : rocksdb::IOStatus::IOError(message);
+                                              : rocksdb::IOStatus::IOError(message);
 }
 
 rocksdb::IOStatus run_with_descriptor(absl::FunctionRef<rocksdb::IOStatus()> function) {

@@ -4,10 +4,10 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <system_error>
 
 #include "base/bytes.h"
 #include "base/time.h"
+#include "runtime/real/resource_shortage.h"
 #include "storage/rocksdb/key_sample_collector.h"
 #include "storage/rocksdb/removed_range_collector.h"
 #include "storage/rocksdb/table_file_system.h"
@@ -73,26 +73,64 @@ struct SpaceReclaimer::Inventory {
   std::uint64_t removed_key_count = 0;
 };
 
-void SpaceReclaimer::reclaim_space(bool is_disk_full) {
-  if (has_busy_thread_ || is_cancelled_) return;
+bool SpaceReclaimer::reclaim_space(bool is_disk_full) {
+  if (has_busy_thread_ || is_cancelled_) return false;
   Inventory inventory = list_tombstones();
   std::vector<KeyRange> ranges = select_ranges(inventory, is_disk_full);
   // An operator requests a full compaction by creating this file.
-  if (unlink((database_.GetName() + "/../compact").c_str()) == 0) ranges = {{}};
-  if (ranges.empty() && !is_sampling_due(inventory, is_disk_full)) return;
+  const bool has_operator_request = unlink((database_.GetName() + "/../compact").c_str()) == 0;
+  if (has_operator_request) ranges = {{}};
+  if (ranges.empty() && is_request_due()) {
+    start_thread([this] { run_request(); });
+  } else if (!ranges.empty() || is_sampling_due(inventory, is_disk_full)) {
+    start_thread([this, inventory = std::move(inventory), ranges = std::move(ranges),
+                  is_disk_full] { free_removed_data(inventory, ranges, is_disk_full); });
+  }
+  return has_operator_request;
+}
+
+void SpaceReclaimer::request_compaction(KeyRange range) {
+  CHECK(!has_request_, "the compaction from 0x{} is pending", to_hex(requested_range_.begin));
+  requested_range_ = std::move(range);
+  request_sequence_number_ = database_.GetLatestSequenceNumber();
+  has_request_ = true;
+}
+
+std::uint64_t SpaceReclaimer::find_oldest_snapshot() const {
+  std::uint64_t sequence_number = 0;
+  database_.GetIntProperty(rocksdb::DB::Properties::kOldestSnapshotSequence, &sequence_number);
+  return sequence_number;
+}
+
+bool SpaceReclaimer::is_request_due() const {
+  if (!has_request_) return false;
+  const std::uint64_t oldest_snapshot = find_oldest_snapshot();
+  return oldest_snapshot == 0 || oldest_snapshot >= request_sequence_number_;
+}
+
+void SpaceReclaimer::start_thread(std::function<void()> function) {
   if (thread_.joinable()) thread_.join();
   has_busy_thread_ = true;
-  try {
-    thread_ = std::thread(&SpaceReclaimer::run_thread, this, std::move(inventory),
-                          std::move(ranges), is_disk_full);
-  } catch (const std::system_error&) {
-    // The process is at its limit of threads or memory. The next call tries again.
+  std::optional<std::thread> thread = waybill::start_thread([this, function = std::move(function)] {
+    function();
+    has_busy_thread_ = false;
+  });
+  // Without a thread, the next reclaim_space tries again.
+  if (thread) {
+    thread_ = *std::move(thread);
+  } else {
     has_busy_thread_ = false;
   }
 }
 
-void SpaceReclaimer::run_thread(const Inventory& inventory, std::vector<KeyRange> ranges,
-                                bool is_disk_full) {
+void SpaceReclaimer::run_request() {
+  is_running_ = true;
+  has_request_ = !compact_ranges({requested_range_});
+  is_running_ = false;
+}
+
+void SpaceReclaimer::free_removed_data(const Inventory& inventory, std::vector<KeyRange> ranges,
+                                       bool is_disk_full) {
   if (ranges.empty() && sample_removed_keys(inventory, is_disk_full)) ranges = {{}};
   if (!ranges.empty()) {
     is_running_ = true;
@@ -101,7 +139,6 @@ void SpaceReclaimer::run_thread(const Inventory& inventory, std::vector<KeyRange
     compact_ranges(std::move(ranges));
     is_running_ = false;
   }
-  has_busy_thread_ = false;
 }
 
 void SpaceReclaimer::stop() {
@@ -116,9 +153,7 @@ SpaceReclaimer::Inventory SpaceReclaimer::list_tombstones() const {
   database_.GetLiveFilesMetaData(&inventory.files);
   rocksdb::TablePropertiesCollection tables;
   if (!database_.GetPropertiesOfAllTables(&tables).ok()) return {};
-  // Zero if there is no snapshot.
-  std::uint64_t oldest_snapshot = 0;
-  database_.GetIntProperty(rocksdb::DB::Properties::kOldestSnapshotSequence, &oldest_snapshot);
+  const std::uint64_t oldest_snapshot = find_oldest_snapshot();
   for (const rocksdb::LiveFileMetaData& file : inventory.files) {
     const auto table = tables.find(fmt::format("{}/{}", file.directory, file.relative_filename));
     if (table == tables.end()) continue;
@@ -237,7 +272,7 @@ void SpaceReclaimer::delete_covered_files(const Inventory& inventory) {
   database_.ContinueBackgroundWork().PermitUncheckedError();
 }
 
-void SpaceReclaimer::compact_ranges(std::vector<KeyRange> ranges) {
+bool SpaceReclaimer::compact_ranges(std::vector<KeyRange> ranges) {
   rocksdb::CompactRangeOptions options;
   options.exclusive_manual_compaction = false;
   options.allow_write_stall = true;
@@ -247,7 +282,7 @@ void SpaceReclaimer::compact_ranges(std::vector<KeyRange> ranges) {
     const rocksdb::Slice begin(ranges.back().begin);
     const rocksdb::Slice end(ranges.back().end);
     // BackgroundErrorListener reports a failure, and the next reclaim_space repeats the attempt.
-    if (!database_.CompactRange(options, &begin, end.empty() ? nullptr : &end).ok()) return;
+    if (!database_.CompactRange(options, &begin, end.empty() ? nullptr : &end).ok()) return false;
     ranges.pop_back();
     // That compaction may have dropped the tombstones of other ranges too.
     const std::vector<KeyRange> remaining = list_tombstones().get_ranges();
@@ -256,6 +291,7 @@ void SpaceReclaimer::compact_ranges(std::vector<KeyRange> ranges) {
       return next == remaining.end() || next->begin >= range.end;
     });
   }
+  return true;
 }
 
 }  // namespace waybill::storage

@@ -5,6 +5,7 @@
 #include <atomic>
 #include <chrono>
 #include <cstdint>
+#include <functional>
 #include <thread>
 #include <tuple>
 #include <vector>
@@ -25,8 +26,12 @@ class SpaceReclaimer {
   ~SpaceReclaimer() { stop(); }
 
   // Starts a compaction if enough would be freed and none is running. Call it repeatedly, from one
-  // thread. With `is_disk_full`, much less is enough.
-  void reclaim_space(bool is_disk_full);
+  // thread. With `is_disk_full`, much less is enough. Returns true if an operator has asked for it.
+  bool reclaim_space(bool is_disk_full);
+  // Makes reclaim_space compact `range` once no snapshot precedes this call. For its thread, and
+  // only while has_request is false.
+  void request_compaction(KeyRange range);
+  bool has_request() const { return has_request_; }
   // Cancels the database's compactions for good, and waits for that of this object.
   void stop();
 
@@ -39,14 +44,25 @@ class SpaceReclaimer {
   // Returns true if the removed keys among a sample show that a full compaction is worthwhile.
   bool sample_removed_keys(const Inventory& inventory, bool is_disk_full);
   double estimate_removed_bytes(int sample_count) const;
+  // Zero if there is no snapshot.
+  std::uint64_t find_oldest_snapshot() const;
+  bool is_request_due() const;
+  void start_thread(std::function<void()> function);
   // Samples first if `ranges` is empty.
-  void run_thread(const Inventory& inventory, std::vector<KeyRange> ranges, bool is_disk_full);
+  void free_removed_data(const Inventory& inventory, std::vector<KeyRange> ranges,
+                         bool is_disk_full);
+  void run_request();
   void delete_covered_files(const Inventory& inventory);
-  void compact_ranges(std::vector<KeyRange> ranges);
+  // Returns false if a compaction has failed.
+  bool compact_ranges(std::vector<KeyRange> ranges);
 
   rocksdb::DB& database_;
   std::atomic<bool>& is_running_;
   std::atomic<bool> is_cancelled_ = false;
+  // While it is true, the two fields below are constant.
+  std::atomic<bool> has_request_ = false;
+  KeyRange requested_range_;
+  rocksdb::SequenceNumber request_sequence_number_ = 0;
   // While it is true, only thread_ uses the three fields below.
   std::atomic<bool> has_busy_thread_ = false;
   std::chrono::steady_clock::time_point start_time_ = std::chrono::steady_clock::now();

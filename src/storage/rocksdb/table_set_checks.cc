@@ -167,11 +167,11 @@ class PrefixFileSystem final : public rocksdb::FileSystemWrapper {
   std::size_t size_;
 };
 
-// Returns the value of the empty key in the state that the first `size` bytes of the MANIFEST
-// describe, or an empty string. Fails if they name a missing file. Changes no file.
-Result<std::string> read_metadata(const rocksdb::Options& engine_options,
-                                  const std::string& directory, const std::string& manifest_path,
-                                  std::size_t size) {
+// Calls `check_state` with the state that the first `size` bytes of the MANIFEST describe. Fails if
+// they name a missing file. Changes no file.
+Status check_manifest_prefix(const rocksdb::Options& engine_options, const std::string& directory,
+                             const std::string& manifest_path, std::size_t size,
+                             const std::function<Status(rocksdb::DB&)>& check_state) {
   rocksdb::Options options = make_uncached_options(engine_options);
   options.sst_file_manager = nullptr;
   options.listeners.clear();
@@ -180,10 +180,7 @@ Result<std::string> read_metadata(const rocksdb::Options& engine_options,
   options.env = environment.get();
   rocksdb::DB* opened = nullptr;
   RETURN_IF_ERROR(convert_status(rocksdb::DB::OpenForReadOnly(options, directory, &opened)));
-  std::string metadata;
-  const rocksdb::Status found = std::unique_ptr<rocksdb::DB>(opened)->Get({}, "", &metadata);
-  if (!found.IsNotFound()) RETURN_IF_ERROR(convert_status(found));
-  return metadata;
+  return check_state(*std::unique_ptr<rocksdb::DB>(opened));
 }
 
 bool has_key_outside_range(const rocksdb::Options& options, const std::string& path,
@@ -214,17 +211,13 @@ Status verify_manifest_records(rocksdb::DB& database) {
 
 Status truncate_torn_manifest_end(const rocksdb::Options& engine_options,
                                   const std::string& directory,
-                                  const EngineResources::StateCheck& check_state) {
+                                  const std::function<Status(rocksdb::DB&)>& check_state) {
   ASSIGN_OR_RETURN(const ManifestContent manifest, read_manifest(*engine_options.env, directory));
   const std::size_t intact_bytes = measure_intact_records(manifest.bytes);
   if (intact_bytes == manifest.bytes.size()) return {};
-  const auto check_intact_records = [&]() -> Status {
-    if (!check_state) return make_error(ErrorCode::corruption, "no log holds the later writes");
-    ASSIGN_OR_RETURN(const std::string metadata,
-                     read_metadata(engine_options, directory, manifest.path, intact_bytes));
-    return check_state(metadata);
-  };
-  if (const Status checked = check_intact_records(); !checked.ok()) {
+  const Status checked =
+      check_manifest_prefix(engine_options, directory, manifest.path, intact_bytes, check_state);
+  if (!checked.ok()) {
     return make_error(ErrorCode::corruption,
                       "{} is damaged at offset {}, and the earlier state is unusable: {}",
                       manifest.path, intact_bytes, checked.error().message);

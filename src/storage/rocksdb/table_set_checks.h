@@ -2,10 +2,10 @@
 
 #include <rocksdb/db.h>
 
+#include <functional>
 #include <string>
 
 #include "base/result.h"
-#include "storage/engine.h"
 
 // Finds damage in RocksDB's list of table files that RocksDB itself accepts. The functions block,
 // and give ErrorCode::corruption.
@@ -22,7 +22,7 @@ Status verify_manifest_records(rocksdb::DB& database);
 // existing files and `check_state` accepts their state. Otherwise it fails, and changes nothing.
 Status truncate_torn_manifest_end(const rocksdb::Options& engine_options,
                                   const std::string& directory,
-                                  const EngineResources::StateCheck& check_state);
+                                  const std::function<Status(rocksdb::DB&)>& check_state);
 
 // Verifies that each ingested file's keys lie within its recorded range. Commit 69cc460 recorded a
 // wrong range after a failed read. A file that cannot be read passes: reads report that.

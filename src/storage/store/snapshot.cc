@@ -31,6 +31,8 @@ Status Snapshot::visit_range(const KeyRange& range, Direction direction, const V
   if (range.begin.empty()) {
     return visit_range({std::string(1, '\0'), range.end}, direction, visitor, mode, policy);
   }
+  CHECK(mode != ReadMode::sizes || policy == CachePolicy::bypass,
+        "a scan of sizes has no values to cache");
   if (range.is_empty()) return {};
   return mode == ReadMode::memory_only ? visit_inline(range, direction, visitor, policy)
                                        : visit_merged(range, direction, visitor, mode, policy);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -19,7 +20,8 @@ class StateAssembler {
 
   // Adds to the state of `position`, which begins empty after remove_files. `entries` are in
   // ascending order.
-  Status add_entries(const std::vector<KeyValue>& entries, const AppliedPosition& position);
+  Status add_entries(const std::vector<KeyValue>& entries, const AppliedPosition& position,
+                     bool enables_value_files);
   // Moves the state to the staging directory. Requires a preceding add_entries.
   Status stage_state();
   // Removes the unfinished state and the staging directory.
@@ -28,8 +30,9 @@ class StateAssembler {
  private:
   std::shared_ptr<const DataDirectory> directory_;
   std::size_t chunk_bytes_;
-  // Without an engine until the first add_entries.
-  OpenedEngine assembly_;
+  // Null until the first add_entries.
+  std::shared_ptr<ValueFileEngine> engine_;
+  std::optional<ChunkedValues> chunked_values_;
 };
 
 }  // namespace waybill::storage

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "runtime/executor.h"
+#include "storage/values/value_file_engine.h"
 
 namespace waybill::storage {
 namespace {
@@ -22,6 +23,8 @@ constexpr std::uint64_t max_memtable_bytes = 128 * mebibyte;
 // A memtable that filled faster than this is written back at full speed.
 constexpr Duration min_paced_fill_duration = 2s;
 constexpr Duration maintenance_interval = 1s;
+// A finished garbage collection waits this long for a write-back that is due anyway.
+constexpr Duration max_collection_commit_delay = 10s;
 constexpr std::size_t prefetched_mutation_count = 64;
 
 std::uint64_t get_memtable_limit_bytes(const Options& options) {
@@ -40,6 +43,14 @@ std::uint64_t get_engine_cache_bytes(const Options& options) { return options.ca
 std::uint64_t get_allocator_bytes(const Options& options) { return options.cache_bytes / 8; }
 
 std::uint64_t get_scan_cache_bytes(const Options& options) { return options.cache_bytes / 4; }
+
+ValueFileOptions make_value_file_options(Runtime& runtime, const Options& options) {
+  return {
+      .min_value_bytes = options.min_file_value_bytes,
+      .max_file_bytes = options.max_value_file_bytes,
+      .relocation_memory_bytes = std::clamp(options.cache_bytes / 16, 4 * mebibyte, 128 * mebibyte),
+      .random_seed = runtime.generate_random()};
+}
 
 Counter& get_read_counter(Runtime& runtime, std::string_view source) {
   return runtime.get_metrics().get_counter("waybill_storage_reads_total",
@@ -71,11 +82,13 @@ Result<std::unique_ptr<Store>> Store::open(Runtime& runtime, const std::string& 
       .cache_bytes = get_engine_cache_bytes(options),
       .page_cache_bytes =
           options.memory_bytes - std::min(options.memory_bytes, options.cache_bytes),
+      .batch_bytes = get_memtable_limit_bytes(options),
       .ballast = std::make_shared<Ballast>(runtime.get_file_system(), directory),
       .check_earlier_state = make_state_check(std::move(check_log), directory)};
-  DataDirectory data_directory(runtime.get_file_system(), directory, std::move(engine_factory),
-                               resources);
-  ASSIGN_OR_RETURN(OpenedEngine opened, data_directory.open_current_engine());
+  auto data_directory = std::make_shared<DataDirectory>(runtime.get_file_system(), directory,
+                                                        std::move(engine_factory), resources,
+                                                        make_value_file_options(runtime, options));
+  ASSIGN_OR_RETURN(OpenedEngine opened, data_directory->open_current_engine());
   std::unique_ptr<Store> store(new Store(runtime, std::move(data_directory), options, resources));
   for (const EngineFile& file : opened.engine->list_files()) store->file_bytes_ += file.size;
   store->adopt_engine(std::move(opened));
@@ -85,10 +98,10 @@ Result<std::unique_ptr<Store>> Store::open(Runtime& runtime, const std::string& 
   return store;
 }
 
-Store::Store(Runtime& runtime, DataDirectory directory, const Options& options,
+Store::Store(Runtime& runtime, std::shared_ptr<DataDirectory> directory, const Options& options,
              const EngineResources& resources)
     : runtime_(runtime),
-      directory_(std::make_shared<DataDirectory>(std::move(directory))),
+      directory_(std::move(directory)),
       options_(options),
       memtable_limit_bytes_(get_memtable_limit_bytes(options)),
       write_back_threshold_bytes_(choose_first_memtable_bytes(runtime, memtable_limit_bytes_)),
@@ -117,6 +130,14 @@ Store::Store(Runtime& runtime, DataDirectory directory, const Options& options,
             if (state_.active_.get_byte_count() > 0)
               schedule_write_back(options_.range_removal_delay);
           }),
+      garbage_collector_(runtime,
+                         {[this] { return get_space_pressure(); },
+                          [this](bool is_urgent) {
+                            schedule_write_back(is_urgent ? Duration::zero()
+                                                          : std::min(options_.range_removal_delay,
+                                                                     max_collection_commit_delay));
+                          },
+                          memtable_written_, io_budget_, scrubber_}),
       tasks_(runtime) {
   io_budget_.watch_latency(pending_reads_.get_durations());
   state_.store_ = this;
@@ -297,8 +318,9 @@ Task<Status> Store::remove_path(std::string path) {
 Task<Status> Store::add_staged_entries(std::vector<KeyValue> entries, AppliedPosition position) {
   co_return co_await run_in_background(
       runtime_, ThreadPool::bulk,
-      [assembler = assembler_, entries = std::move(entries), position]() mutable {
-        return assembler->add_entries(std::exchange(entries, {}), position);
+      [assembler = assembler_, entries = std::move(entries), position,
+       enables_value_files = may_enable_value_files()]() mutable {
+        return assembler->add_entries(std::exchange(entries, {}), position, enables_value_files);
       });
 }
 
@@ -364,6 +386,8 @@ void Store::adopt_engine(OpenedEngine opened, const PinnedValues& pinned_values)
   overload_time_.reset();
   damage_changed_.notify_all();
   engine_ = std::move(opened.engine);
+  value_files_ = std::move(opened.value_files);
+  garbage_collector_.watch_engine(value_files_);
   chunked_values_ = std::move(opened.chunked_values);
   state_.base_ = std::move(opened.snapshot);
   state_.base_version_ = scan_cache_.invalidate_all();
@@ -379,6 +403,16 @@ void Store::adopt_engine(OpenedEngine opened, const PinnedValues& pinned_values)
     const auto value = pinned_values.find(key);
     pinned.base_value = value != pinned_values.end() ? value->second : std::nullopt;
   }
+}
+
+bool Store::may_enable_value_files() const {
+  return get_cluster_version_() >= ClusterVersion::release_0_3;
+}
+
+SpacePressure Store::get_space_pressure() const {
+  if (find_space_error() != nullptr) return SpacePressure::exhausted;
+  if (disk_space_.is_full()) return SpacePressure::full;
+  return disk_space_.is_low() ? SpacePressure::low : SpacePressure::none;
 }
 
 bool Store::is_write_back_due() const {
@@ -403,7 +437,8 @@ Task<> Store::retry_open() {
 
 Task<> Store::run_maintenance() {
   MetricsRegistry& metrics = runtime_.get_metrics();
-  Gauge& file_bytes = metrics.get_gauge("waybill_storage_file_bytes", "Size of the table files.");
+  Gauge& file_bytes = metrics.get_gauge("waybill_storage_file_bytes",
+                                        "Size of the table files and the value files.");
   Gauge& level0_files = metrics.get_gauge("waybill_storage_level0_files",
                                           "Written-back files that are not compacted yet.");
   Gauge& pending_bytes = metrics.get_gauge("waybill_storage_pending_compaction_bytes",
@@ -411,7 +446,10 @@ Task<> Store::run_maintenance() {
   while (true) {
     // The pool is ordered, so this never overlaps a write or an install.
     const EngineStatistics statistics = co_await run_in_background(
-        runtime_, ThreadPool::storage, [engine = engine_, is_full = disk_space_.is_full()] {
+        runtime_, ThreadPool::storage,
+        [engine = engine_, is_full = disk_space_.is_full(),
+         enabled_engine = may_enable_value_files() ? value_files_ : nullptr] {
+          if (enabled_engine) enabled_engine->enable_files();
           return engine->run_maintenance(is_full);
         });
     if (const Status damage = engine_->take_background_damage(); !damage.ok()) {
@@ -471,10 +509,11 @@ void Store::freeze_active_memtable() {
        .is_bulk = is_memtable_full && outruns_budget,
        .is_read_expected = !is_standby_ && (was_opened_with_data_ || cache_.has_evicted())}};
   write_back_->chunk_bytes = options_.value_chunk_bytes;
+  write_back_->enables_value_files = may_enable_value_files();
   write_back_->progress_time = now;
 }
 
-Result<Store::WrittenMemtable> Store::write_memtable(const std::shared_ptr<Engine>& engine,
+Result<Store::WrittenMemtable> Store::write_memtable(const std::shared_ptr<ValueFileEngine>& engine,
                                                      ChunkedValues& chunked_values,
                                                      ScanCache& scan_cache,
                                                      const Memtable& memtable,
@@ -483,7 +522,8 @@ Result<Store::WrittenMemtable> Store::write_memtable(const std::shared_ptr<Engin
   progress.is_computing = true;
   EngineBatch batch = memtable.to_engine_batch(write_back.hints);
   batch.hints.step_count = &progress.step_count;
-  const std::string metadata = encode_metadata(write_back.position);
+  if (write_back.enables_value_files) engine->enable_files();
+  const std::string metadata = encode_metadata(write_back.position, engine->has_enabled_files());
   batch.entries.insert(batch.entries.begin(), {{}, metadata});
   progress.is_computing = false;
   RETURN_IF_ERROR(chunked_values.write_batch(*engine, batch, write_back.chunk_bytes));
@@ -494,6 +534,7 @@ Result<Store::WrittenMemtable> Store::write_memtable(const std::shared_ptr<Engin
 // Repeats a failed write-back, and otherwise freezes the active memtable first.
 Task<Status> Store::write_frozen_memtable() {
   const Mutex::Lock lock = co_await engine_mutex_.lock();
+  if (open_error_) co_return *open_error_;
   if (!write_back_) freeze_active_memtable();
   const WriteBack write_back = *write_back_;
   CHECK(write_back.position.index >= durable_position_.index,
@@ -502,8 +543,8 @@ Task<Status> Store::write_frozen_memtable() {
   // The jobs keep `is_paced` alive for the hints.
   Result<WrittenMemtable> written = co_await run_in_background(
       runtime_, ThreadPool::storage,
-      [directory = directory_, engine = engine_, chunked_values = chunked_values_, caches = caches_,
-       memtable = state_.frozen_, write_back,
+      [directory = directory_, engine = value_files_, chunked_values = chunked_values_,
+       caches = caches_, memtable = state_.frozen_, write_back,
        is_paced = is_write_back_paced_]() -> Result<WrittenMemtable> {
         RETURN_IF_ERROR(directory->prepare_write(write_back.position));
         return write_memtable(engine, *chunked_values, caches->scans, memtable, write_back);

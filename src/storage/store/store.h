@@ -11,6 +11,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/cluster_version.h"
 #include "runtime/delay_gauge.h"
 #include "runtime/task_group.h"
 #include "storage/cache/value_cache.h"
@@ -18,6 +19,7 @@
 #include "storage/disk/disk_space.h"
 #include "storage/disk/io_budget.h"
 #include "storage/options.h"
+#include "storage/store/garbage_collector.h"
 #include "storage/store/load_budget.h"
 #include "storage/store/pending_reads.h"
 #include "storage/store/probe_policy.h"
@@ -56,6 +58,12 @@ class Store {
                                              EngineFactory engine_factory, Options options = {},
                                              LogCheck check_log = {});
   ~Store();
+
+  // The store writes only what every release from that version on can open. Without a source, it
+  // assumes the newest version.
+  void set_version_source(std::function<ClusterVersion()> source) {
+    get_cluster_version_ = std::move(source);
+  }
 
   // Applies the batch and sets the position atomically. Requires position.index to be at least the
   // applied index: several batches may name one entry if no suspension separates them.
@@ -217,6 +225,7 @@ class Store {
     std::uint64_t flush_number = 0;
     WriteHints hints;
     std::size_t chunk_bytes = 0;
+    bool enables_value_files = false;
     std::shared_ptr<WriteProgress> progress = std::make_shared<WriteProgress>();
     // When measure_write_back_hang last saw progress.
     std::uint64_t step_count = 0;
@@ -226,7 +235,7 @@ class Store {
   // Nullopt if the read failed.
   using PinnedValues = std::map<std::string, std::optional<Value>>;
 
-  Store(Runtime& runtime, DataDirectory directory, const Options& options,
+  Store(Runtime& runtime, std::shared_ptr<DataDirectory> directory, const Options& options,
         const EngineResources& resources);
 
   void apply_mutation(WriteBatch::KeyMutation& mutation);
@@ -244,6 +253,8 @@ class Store {
   // Returns true if a collapse that starts at the same key is already running.
   bool report_tombstones(TombstoneSpan span);
   Task<> collapse_tombstones();
+  bool may_enable_value_files() const;
+  SpacePressure get_space_pressure() const;
   bool is_write_back_due() const;
   Task<> run_write_back();
   Task<> retry_open();
@@ -252,7 +263,7 @@ class Store {
   std::uint64_t get_unwritten_bytes() const;
   void freeze_active_memtable();
   Task<Status> write_frozen_memtable();
-  static Result<WrittenMemtable> write_memtable(const std::shared_ptr<Engine>& engine,
+  static Result<WrittenMemtable> write_memtable(const std::shared_ptr<ValueFileEngine>& engine,
                                                 ChunkedValues& chunked_values,
                                                 ScanCache& scan_cache, const Memtable& memtable,
                                                 const WriteBack& write_back);
@@ -268,6 +279,9 @@ class Store {
   // The size at which the active memtable is written back.
   std::uint64_t write_back_threshold_bytes_;
   std::shared_ptr<Engine> engine_;
+  // The same object, or null if it did not open.
+  std::shared_ptr<ValueFileEngine> value_files_;
+  std::function<ClusterVersion()> get_cluster_version_ = [] { return newest_cluster_version; };
   std::shared_ptr<ChunkedValues> chunked_values_;
   LoadBudget load_budget_{runtime_,
                           std::max(options_.cache_bytes / 16, options_.min_load_budget_bytes)};
@@ -329,6 +343,7 @@ class Store {
   std::uint64_t file_bytes_ = 0;
   IoBudget io_budget_;
   DiskSpace disk_space_;
+  GarbageCollector garbage_collector_;
   DelayGauge write_back_delay_{runtime_, "write_back_stall",
                                [this] { return get_write_back_stall(); }};
   DelayGauge read_delay_{runtime_, "disk_read", [this] { return get_read_stall(); }};

@@ -20,6 +20,8 @@ class ModelChecker {
             .max_replay_bytes = 1ULL << (10 + random_() % 10),
             .max_inline_tombstones = std::uint32_t(1 + random_() % 6),
             .value_chunk_bytes = std::uint32_t(1 + random_() % 40),
+            .min_file_value_bytes = 1 + random_() % 24,
+            .max_value_file_bytes = 1U << (6 + random_() % 8),
             .memtable_page_entries = std::uint32_t(2 + random_() % 8),
             .tracked_range_removals = std::uint32_t(random_() % 8),
             .scan_segment_bytes = 1U << (4 + random_() % 6),

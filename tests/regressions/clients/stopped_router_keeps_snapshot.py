@@ -7,10 +7,10 @@ Expected: every member frees its table files. Got: the primary keeps them, thoug
 The control closes the cursor before the stop.
 """
 
-import glob
 import os
 import signal
 
+from damage_support import list_data_files
 from harness import IS_CONTROL, Cluster, is_running, run_case, wait_until
 
 MIN_TABLE_MIB = 20
@@ -19,7 +19,7 @@ TIMEOUT_S = 20
 
 def measure_table_mib(member):
     byte_count = 0
-    for path in glob.glob(f"{member['data_directory']}/**/*.sst", recursive=True):
+    for path in list_data_files(member):
         try:
             byte_count += os.path.getsize(path)
         except FileNotFoundError:

@@ -252,6 +252,7 @@ class Trials:
         pattern = random.choice(
             ["store/*/MANIFEST*"] * 4
             + ["store/*/*.sst"] * 4
+            + ["store/*/*.values"] * 4
             + ["replication/log/*.segment"] * 3
             + ["store/*/CURRENT", "store/*/IDENTITY", "store/*/*.log", "replication/vote"]
         )
@@ -504,7 +505,7 @@ def case():
                             cluster.directory,
                             f"{os.environ['EVIDENCE_DIRECTORY']}/{os.path.basename(cluster.root)}",
                             ignore=shutil.ignore_patterns(
-                                "ballast", "*.segment", "*.sst", "*.trash", "spare*"
+                                "ballast", "*.segment", "*.sst", "*.values", "*.trash", "spare*"
                             ),
                             dirs_exist_ok=True,
                         )

@@ -25,6 +25,8 @@ OBSERVATION_S = int(os.environ.get("OBSERVATION_S", "20"))
 def case():
     settings = {
         "cache_bytes": os.environ.get("CACHE_BYTES", "16MiB"),
+        # No compaction reads a value file.
+        "min_file_value_bytes": "1MiB",
         "shutdown_timeout_ms": 10000,
         "log_window_bytes": "256MiB",
         "balancer_enabled": "false",

@@ -9,7 +9,7 @@ large documents are deleted.
 Expected (R12, R10): documents are freed at 20% of the files, and at 1% on a full disk, so inserts
 succeed again.
 Got: the files keep their size, and every insert fails with 14031 for good.
---control omits the small documents.
+--control omits the small documents. With `tables`, the large ones are in table files too.
 """
 
 import glob
@@ -34,7 +34,8 @@ if os.environ.get("IS_IN_MOUNT_NAMESPACE") != "1":
 
 
 def list_table_files(member):
-    return glob.glob(f"{member['data_directory']}/store/engine-*/*.sst*")
+    directory = f"{member['data_directory']}/store/engine-*"
+    return glob.glob(f"{directory}/*.sst*") + glob.glob(f"{directory}/*.values")
 
 
 def measure_table_mebibytes(members):
@@ -99,6 +100,7 @@ def run_workload(cluster, members):
 
 def case():
     settings = {
+        "min_file_value_bytes": "1MiB" if "tables" in sys.argv else "1KiB",
         "range_removal_delay_ms": 200,
         "log_window_bytes": "16MiB",
         "maintenance_bytes_per_second": 0,

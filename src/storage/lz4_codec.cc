@@ -1,0 +1,45 @@
+#include "storage/lz4_codec.h"
+
+#define LZ4_STATIC_LINKING_ONLY
+#include <lz4.h>
+
+#include "base/check.h"
+
+namespace waybill::storage {
+namespace {
+
+static_assert(Lz4Encoder::bound_compressed_bytes(100'000) == LZ4_COMPRESSBOUND(100'000));
+
+std::unique_ptr<LZ4_stream_t> make_stream() {
+  auto stream = std::make_unique<LZ4_stream_t>();
+  LZ4_initStream(stream.get(), sizeof(LZ4_stream_t));
+  return stream;
+}
+
+}  // namespace
+
+Lz4Encoder::Lz4Encoder(std::string_view dictionary)
+    : dictionary_stream_(make_stream()), working_stream_(make_stream()) {
+  LZ4_loadDict(dictionary_stream_.get(), dictionary.data(), int(dictionary.size()));
+}
+
+Lz4Encoder::~Lz4Encoder() = default;
+
+std::size_t Lz4Encoder::compress_value(std::string_view value, char* target) {
+  LZ4_resetStream_fast(working_stream_.get());
+  LZ4_attach_dictionary(working_stream_.get(), dictionary_stream_.get());
+  // A lower output limit would make LZ4 fail, which leaves the stream undefined.
+  const int size =
+      LZ4_compress_fast_continue(working_stream_.get(), value.data(), target, int(value.size()),
+                                 int(bound_compressed_bytes(value.size())), 1);
+  CHECK(size > 0, "LZ4 cannot compress a value of {} bytes", value.size());
+  return std::size_t(size);
+}
+
+bool decompress_lz4(std::string_view bytes, std::string_view dictionary, std::span<char> value) {
+  return LZ4_decompress_safe_usingDict(bytes.data(), value.data(), int(bytes.size()),
+                                       int(value.size()), dictionary.data(),
+                                       int(dictionary.size())) == int(value.size());
+}
+
+}  // namespace waybill::storage

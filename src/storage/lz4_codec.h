@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <span>
+#include <string_view>
+
+union LZ4_stream_u;
+
+namespace waybill::storage {
+
+// Compresses independent values with one dictionary. For one thread.
+class Lz4Encoder {
+ public:
+  // `dictionary` may be empty, and outlives the encoder.
+  explicit Lz4Encoder(std::string_view dictionary);
+  ~Lz4Encoder();
+
+  static constexpr std::size_t bound_compressed_bytes(std::size_t value_bytes) {
+    return value_bytes + value_bytes / 255 + 16;
+  }
+  // `target` has room for bound_compressed_bytes. Returns the size of the result.
+  std::size_t compress_value(std::string_view value, char* target);
+
+ private:
+  std::unique_ptr<LZ4_stream_u> dictionary_stream_;
+  std::unique_ptr<LZ4_stream_u> working_stream_;
+};
+
+// Returns false unless `bytes` decompresses to exactly value.size() bytes.
+[[nodiscard]] bool decompress_lz4(std::string_view bytes, std::string_view dictionary,
+                                  std::span<char> value);
+
+}  // namespace waybill::storage

@@ -1,0 +1,80 @@
+#include "storage/values/dictionary.h"
+
+#include <algorithm>
+#include <ranges>
+#include <vector>
+
+namespace waybill::storage {
+namespace {
+
+constexpr std::uint64_t replacement_divisor = 4;
+// Fewer bytes than this multiple of a dictionary save less than it takes.
+constexpr std::size_t min_input_ratio = 8;
+constexpr std::size_t min_sampled_value_count = 8;
+// Damage to a dictionary fails the whole store, so one that saves little is not used.
+constexpr double max_size_ratio = 0.95;
+
+bool is_due_for_replacement(const Catalog& catalog, const Dictionary& dictionary) {
+  std::uint64_t byte_count = 0;
+  for (const auto& file : catalog.files | std::views::values) {
+    if (file->dictionary.get() == &dictionary) byte_count += file->file_bytes;
+  }
+  return byte_count >= catalog.sum_file_bytes() / replacement_divisor;
+}
+
+struct Sample {
+  std::string dictionary;
+  // Values that the dictionary does not contain.
+  std::vector<std::string_view> test_values;
+};
+
+Sample sample_values(std::span<const std::string_view> values, std::size_t value_bytes,
+                     std::size_t dictionary_bytes) {
+  const std::size_t max_part_bytes = dictionary_bytes / min_sampled_value_count;
+  const std::size_t part_bytes = std::min(value_bytes / values.size(), max_part_bytes);
+  const std::size_t part_count = dictionary_bytes / std::max<std::size_t>(part_bytes, 1);
+  const std::size_t stride = std::max<std::size_t>(values.size() / part_count, 2);
+  Sample sample;
+  for (std::size_t index = 0; index + 1 < values.size(); index += stride) {
+    const std::size_t free_bytes = dictionary_bytes - sample.dictionary.size();
+    sample.dictionary += values[index].substr(0, std::min(max_part_bytes, free_bytes));
+    sample.test_values.push_back(values[index + 1].substr(0, dictionary_bytes));
+  }
+  return sample;
+}
+
+std::size_t measure_compressed_bytes(std::string_view dictionary,
+                                     std::span<const std::string_view> values) {
+  Lz4Encoder encoder(dictionary);
+  std::string buffer;
+  std::size_t byte_count = 0;
+  for (const std::string_view value : values) {
+    buffer.resize(Lz4Encoder::bound_compressed_bytes(value.size()));
+    byte_count += encoder.compress_value(value, buffer.data());
+  }
+  return byte_count;
+}
+
+}  // namespace
+
+std::shared_ptr<const Dictionary> choose_dictionary(ValueDirectory& directory,
+                                                    const Catalog& catalog,
+                                                    std::span<const std::string_view> values) {
+  std::shared_ptr<const Dictionary> newest = catalog.find_newest_dictionary();
+  const std::size_t dictionary_bytes = directory.get_options().get_dictionary_bytes();
+  std::size_t value_bytes = 0;
+  for (const std::string_view value : values) value_bytes += value.size();
+  if (dictionary_bytes < min_sampled_value_count ||
+      value_bytes < min_input_ratio * dictionary_bytes ||
+      (newest && !is_due_for_replacement(catalog, *newest))) {
+    return newest;
+  }
+  auto [bytes, test_values] = sample_values(values, value_bytes, dictionary_bytes);
+  if (double(measure_compressed_bytes(bytes, test_values)) >=
+      max_size_ratio * double(measure_compressed_bytes("", test_values))) {
+    return nullptr;
+  }
+  return std::make_shared<Dictionary>(directory.allocate_id().number, std::move(bytes));
+}
+
+}  // namespace waybill::storage

@@ -1,0 +1,121 @@
+// The steps in which a ValueFileEngine collects garbage and converts old values.
+
+#include <algorithm>
+
+#include "storage/values/value_file_engine.h"
+
+namespace waybill::storage {
+namespace {
+
+// A collection's files take at most this part of the usable space. The write-back that commits them
+// needs room too, and the estimate of the live bytes can be low.
+constexpr std::uint64_t usable_space_divisor = 3;
+
+}  // namespace
+
+Result<CollectionStep> ValueFileEngine::run_collection_step(SpacePressure pressure) {
+  const std::scoped_lock step_lock(step_mutex_);
+  if (is_stopped_) return CollectionStep();
+  ASSIGN_OR_RETURN(const std::optional<std::uint64_t> removed_bytes, remove_retired_file());
+  if (removed_bytes) {
+    return CollectionStep{CollectionStep::Next::step, *removed_bytes / deletion_cost_divisor};
+  }
+  if (pressure == SpacePressure::exhausted) {
+    abandon_relocation(/*blames_victims=*/false);
+    return CollectionStep();
+  }
+  RETURN_IF_ERROR(start_relocation(pressure));
+
+  std::unique_lock lock(mutex_);
+  memory_bytes_ =
+      estimator_.get_memory_bytes() + (relocation_ ? relocation_->get_memory_bytes() : 0);
+  if (!relocation_ || relocation_phase_ != RelocationPhase::running) {
+    return CollectionStep{choose_next_step(pressure)};
+  }
+  Relocation& relocation = *relocation_;
+  lock.unlock();
+  const Result<std::uint64_t> io_bytes = advance_relocation(relocation);
+  if (io_bytes.ok()) return CollectionStep{CollectionStep::Next::step, *io_bytes};
+  abandon_relocation(/*blames_victims=*/io_bytes.error().code == ErrorCode::corruption);
+  return io_bytes.error();
+}
+
+// Returns the size of the file, if one could be removed.
+Result<std::optional<std::uint64_t>> ValueFileEngine::remove_retired_file() {
+  std::unique_lock lock(mutex_);
+  // Only a state that lists the file can give out another reference.
+  const auto unused =
+      std::ranges::find_if(retired_files_, [](const auto& file) { return file.use_count() == 1; });
+  if (unused == retired_files_.end()) return std::nullopt;
+  std::shared_ptr<const ValueFile> file = std::move(*unused);
+  retired_files_.erase(unused);
+  lock.unlock();
+  const ValueFileProperties properties = *file;
+  file.reset();
+  RETURN_IF_ERROR(directory_.remove_file(properties.id));
+  return properties.file_bytes;
+}
+
+Status ValueFileEngine::start_relocation(SpacePressure pressure) {
+  if (const std::scoped_lock lock(mutex_); relocation_ || !has_enabled_files()) return {};
+  ASSIGN_OR_RETURN(const std::uint64_t usable_bytes, directory_.measure_usable_bytes());
+  const bool is_disk_full = pressure == SpacePressure::full;
+  const std::scoped_lock lock(mutex_);
+  // While an old snapshot keeps the last victims, more copies would only take space.
+  const bool may_copy = !is_disk_full || retired_files_.empty();
+  std::vector<FileNumber> victims =
+      estimator_.choose_victims(is_disk_full, may_copy ? usable_bytes / usable_space_divisor : 0);
+  // The estimator knows the files of a write before state_ does.
+  std::erase_if(victims,
+                [&](FileNumber number) { return !state_->catalog.files.contains(number); });
+  // The converted values take space twice until they are compacted.
+  const bool may_convert = pressure == SpacePressure::none &&
+                           (!conversion_.needs_compaction || compacted_end_ == conversion_.cursor);
+  if (!victims.empty()) {
+    relocation_ = std::make_unique<Relocation>(directory_, std::move(victims));
+  } else if (!conversion_.is_scan_finished() && may_convert) {
+    relocation_ = std::make_unique<Relocation>(directory_, conversion_.cursor);
+  }
+  return {};
+}
+
+Result<std::uint64_t> ValueFileEngine::advance_relocation(Relocation& relocation) {
+  if (!relocation.is_gathering()) {
+    ASSIGN_OR_RETURN(const std::uint64_t io_bytes, relocation.copy_values());
+    const std::scoped_lock lock(mutex_);
+    if (!relocation.is_copying()) relocation_phase_ = RelocationPhase::finished;
+    return io_bytes;
+  }
+  ASSIGN_OR_RETURN(const std::uint64_t io_bytes, relocation.gather_keys(*get_state()));
+  if (relocation.is_gathering()) return io_bytes;
+  const std::scoped_lock lock(mutex_);
+  if (relocation.has_keys()) {
+    relocation.start_copying(state_);
+  } else {
+    // Every file has a record, so this is a conversion. It needs no write of its own.
+    if (!conversion_.needs_compaction) compacted_end_ = relocation.get_cursor().value();
+    conversion_.cursor = relocation.get_cursor().value();
+    relocation_.reset();
+  }
+  return io_bytes;
+}
+
+void ValueFileEngine::abandon_relocation(bool blames_victims) {
+  std::unique_lock lock(mutex_);
+  if (!relocation_ || relocation_phase_ == RelocationPhase::committing) return;
+  const std::unique_ptr<Relocation> relocation = std::move(relocation_);
+  relocation_phase_ = RelocationPhase::running;
+  if (blames_victims) estimator_.record_failure(relocation->get_victims());
+  lock.unlock();
+  relocation->remove_files();
+}
+
+CollectionStep::Next ValueFileEngine::choose_next_step(SpacePressure pressure) const {
+  using Next = CollectionStep::Next;
+  if (!relocation_ || relocation_phase_ != RelocationPhase::finished) return Next::nothing;
+  const bool has_backlog = pressure == SpacePressure::full || relocation_->get_cursor() ||
+                           estimator_.has_backlog(relocation_->get_victims());
+  return has_backlog ? Next::urgent_write : Next::write;
+}
+
+}  // namespace waybill::storage

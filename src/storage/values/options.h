@@ -1,0 +1,28 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "base/bytes.h"
+
+namespace waybill::storage {
+
+struct ValueFileOptions {
+  // A smaller value stays in the key engine.
+  std::uint64_t min_value_bytes = kibibyte;
+  // A file ends with the record that reaches this size.
+  std::uint32_t max_file_bytes = 64 * mebibyte;
+  // Bounds the keys that one relocation holds. A file's index takes at most about an eighth.
+  std::uint64_t relocation_memory_bytes = 16 * mebibyte;
+  // Differs each time that a store opens. Salts and the pointers' tag derive from it.
+  std::uint64_t random_seed = 0;
+  // See EngineFactory::has_real_threads.
+  bool may_sleep = false;
+
+  std::uint64_t get_max_index_bytes() const { return relocation_memory_bytes / 8; }
+  std::size_t get_dictionary_bytes() const {
+    return std::min<std::size_t>(32 * kibibyte, max_file_bytes / 16);
+  }
+};
+
+}  // namespace waybill::storage

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstddef>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "storage/values/value_state.h"
+
+namespace waybill::storage {
+
+// Fails with ErrorCode::corruption if `state` does not list the file.
+Result<const ValueFile*> find_value_file(const ValueState& state, const ValuePointer& pointer);
+
+// Reads records side by side, and neighbors in a file with one request.
+class RecordBatch {
+ public:
+  // `memory` holds the records from read_records until the batch is cleared.
+  RecordBatch(const ValueState& state, AlignedMemory& memory) : state_(state), memory_(memory) {}
+
+  // Returns the index for decode_value.
+  std::size_t add_pointer(const ValuePointer& pointer);
+  // Blocks.
+  void read_records(bool is_direct);
+  // Damage fails only the records that it touches. May block.
+  Status decode_value(std::size_t index, std::string_view key, std::string& value) const;
+  void clear() { records_.clear(); }
+
+ private:
+  struct Record {
+    ValuePointer pointer;
+    // Empty unless its read has succeeded.
+    std::string_view bytes;
+  };
+
+  const ValueState& state_;
+  AlignedMemory& memory_;
+  std::vector<Record> records_;
+};
+
+}  // namespace waybill::storage
