@@ -1,6 +1,7 @@
 #!/usr/bin/env node
 // Moves ranges out of a shard, and times how soon its members free their disk space. The second
-// move is followed at once by a restart of the donor.
+// move is followed at once by a restart of the donor. The documents are in table files, whose
+// compactions free smaller amounts than the garbage collection of value files does.
 import { randomBytes } from 'node:crypto';
 import { parseArgs } from 'node:util';
 import { startCluster } from '../tests/harness/cluster.js';
@@ -40,7 +41,10 @@ async function loadDocuments(collection) {
 }
 
 const settings = { cache_bytes: '1GiB', log_window_bytes: '256MiB', request_timeout_ms: 120_000 };
-const cluster = await startCluster({ routers: 1, settings });
+const cluster = await startCluster({
+  routers: 1,
+  settings: { ...settings, min_file_value_bytes: '1MiB' },
+});
 try {
   const client = await cluster.connect();
   const shipments = await createShardedCollection(client, namespace, { _id: 1 });

@@ -1,8 +1,8 @@
-// Damaged table files neither spread nor make a member discard its data.
+// Damaged table files and value files neither spread nor make a member discard its data.
 import assert from 'node:assert/strict';
 import { randomBytes } from 'node:crypto';
 import { existsSync } from 'node:fs';
-import { stat } from 'node:fs/promises';
+import { rm, stat } from 'node:fs/promises';
 import { test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { assertCriticalAlerts } from '../harness/alerts.js';
@@ -14,7 +14,7 @@ const documentCount = 2000;
 const logWindowBytes = 8 << 20;
 
 /**
- * Starts one shard whose members have all documents in table files.
+ * Starts one shard whose members have all documents in files.
  * `damageFiles` runs while the members are stopped, so that no cache holds the intact bytes.
  */
 async function startLoadedCluster(context, { settings, damageFiles } = {}) {
@@ -43,7 +43,8 @@ async function startLoadedCluster(context, { settings, damageFiles } = {}) {
 
 /** A compaction would replace a damaged block with the intact one from its cache. */
 async function waitUntilCompacted(members) {
-  const listTables = async () => JSON.stringify(await Promise.all(members.map(findLargestTable)));
+  const listTables = async () =>
+    JSON.stringify(await Promise.all(members.map((member) => findLargestTable(member))));
   await waitUntil('no compaction runs', async () => {
     const tables = await listTables();
     await sleep(2000);
@@ -104,26 +105,33 @@ test('reads succeed and two damaged members are repaired from the third', async 
   await assertIntact(cluster, parcels);
 });
 
-test('the scrub repairs damage that nothing reads', async (context) => {
-  const { cluster, parcels } = await startLoadedCluster(context, {
-    settings: { scrub_interval_ms: 500 },
+for (const suffix of ['.sst', '.values']) {
+  test(`the scrub repairs damage in a ${suffix} file that nothing reads`, async (context) => {
+    const { cluster, parcels } = await startLoadedCluster(context, {
+      settings: { scrub_interval_ms: 500 },
+    });
+    const follower = (await cluster.getMembers('shard0')).find(({ state }) => state === 'follower');
+    await waitUntilCompacted([follower]);
+    await invertByte(follower, 0.5, suffix);
+    await waitForRepair(cluster, follower);
+    await assertIntact(cluster, parcels);
   });
-  const follower = (await cluster.getMembers('shard0')).find(({ state }) => state === 'follower');
-  await waitUntilCompacted([follower]);
-  await invertByte(follower);
-  await waitForRepair(cluster, follower);
-  await assertIntact(cluster, parcels);
-});
+}
 
-test('a store that does not open is replaced', async (context) => {
-  const { cluster, parcels } = await startLoadedCluster(context);
-  const [member] = await cluster.getMembers('shard0');
-  await cluster.killNodes(member);
-  await invertByte(member, 1);
-  await cluster.startNode(member);
-  await waitForRepair(cluster, member);
-  await assertIntact(cluster, parcels);
-});
+for (const [cause, damageFile] of Object.entries({
+  "a table file's footer": (member) => invertByte(member, 1, '.sst'),
+  'a missing value file': async (member) => rm((await findLargestTable(member, '.values')).file),
+})) {
+  test(`a store that does not open because of ${cause} is replaced`, async (context) => {
+    const { cluster, parcels } = await startLoadedCluster(context);
+    const [member] = await cluster.getMembers('shard0');
+    await cluster.killNodes(member);
+    await damageFile(member);
+    await cluster.startNode(member);
+    await waitForRepair(cluster, member);
+    await assertIntact(cluster, parcels);
+  });
+}
 
 test('if every copy is damaged, only requests that touch the damage fail', async (context) => {
   let files = [];

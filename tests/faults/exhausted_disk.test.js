@@ -14,10 +14,10 @@ const parcelCount = 3000;
 const options = { skip: !canMount };
 
 /** Starts two shards. The first has every document; it and the config service have small disks. */
-async function prepareCluster(context, diskMib = 256) {
+async function prepareCluster(context, diskMib = 256, settings = {}) {
   const cluster = await startCluster({
     routers: 1,
-    settings: { cache_bytes: '64MiB', log_window_bytes: '16MiB' },
+    settings: { cache_bytes: '64MiB', log_window_bytes: '16MiB', ...settings },
   });
   const members = [
     ...(await cluster.getMembers('shard0')),
@@ -128,19 +128,15 @@ test("a follower's full disk stops neither it nor the inserts", options, async (
   assert.deepEqual(await cluster.getPids(), pids);
 });
 
-test('with the ballasts used up, writes get an error and reads go on', options, async (context) => {
-  const { cluster, members, parcels, labels, fillDisks, expectRecovery } =
-    await prepareCluster(context);
+/**
+ * @param {Awaited<ReturnType<typeof prepareCluster>>} prepared
+ * @param {() => Promise<unknown>} update Enlarges no document, so it is not refused early.
+ */
+async function checkExhaustion({ cluster, members, parcels, fillDisks, expectRecovery }, update) {
   const pids = await cluster.getPids();
   await fillDisks(members.slice(0, 3));
-  // Updates that enlarge nothing are not refused early.
   await waitUntil('no room is left', async () => {
-    const update = labels.updateMany(
-      {},
-      { $set: { label: randomBytes(16_384) } },
-      { maxTimeMS: 1000 },
-    );
-    const error = await update.then(
+    const error = await update().then(
       () => null,
       (failure) => failure,
     );
@@ -150,4 +146,32 @@ test('with the ballasts used up, writes get an error and reads go on', options, 
   await assertCriticalAlerts(cluster, ['WaybillDiskFull', 'WaybillDiskExhausted']);
   await expectRecovery();
   assert.deepEqual(await cluster.getPids(), pids);
+}
+
+test('with the ballasts used up, writes get an error and reads go on', options, async (context) => {
+  const prepared = await prepareCluster(context, 256, { min_file_value_bytes: '1MiB' });
+  await checkExhaustion(prepared, () =>
+    prepared.labels.updateMany({}, { $set: { label: randomBytes(16_384) } }, { maxTimeMS: 1000 }),
+  );
+});
+
+// Garbage collection would free what the updates of the previous test replace.
+test('so it is when value files have used them up', options, async (context) => {
+  const prepared = await prepareCluster(context);
+  const blankCount = 1000;
+  const labelBytes = 100_000;
+  const blanks = (await prepared.cluster.connect()).db('test').collection('blanks');
+  await blanks.insertMany(
+    Array.from({ length: blankCount }, (_, _id) => ({ _id, label: Buffer.alloc(labelBytes) })),
+  );
+  let nextId = 0;
+  const replaceBlank = () => ({
+    replaceOne: {
+      filter: { _id: nextId++ % blankCount },
+      replacement: { label: randomBytes(labelBytes) },
+    },
+  });
+  await checkExhaustion(prepared, () =>
+    blanks.bulkWrite(Array.from({ length: 20 }, replaceBlank), { maxTimeMS: 1000 }),
+  );
 });

@@ -1,5 +1,6 @@
-// Finds and damages the table files of a member.
-import { open, readFile, readdir, stat } from 'node:fs/promises';
+// Finds and damages the table files and the value files of a member.
+import { statSync } from 'node:fs';
+import { open, readFile, readdir } from 'node:fs/promises';
 import path from 'node:path';
 
 /** @param {import('./cluster.js').NodeStatus} member */
@@ -11,20 +12,24 @@ async function listTables(member) {
     .map((name) => path.join(store, name));
 }
 
-/** @param {import('./cluster.js').NodeStatus} member */
-export async function findLargestTable(member) {
-  const paths = await listTables(member);
-  const sizes = await Promise.all(paths.map(async (file) => (await stat(file)).size));
+/**
+ * @param {import('./cluster.js').NodeStatus} member
+ * @param {string} suffix Limits the search to one kind of file.
+ */
+export async function findLargestTable(member, suffix = '') {
+  const paths = (await listTables(member)).filter((file) => file.endsWith(suffix));
+  // A compaction or a garbage collection may delete a file after the listing.
+  const sizes = paths.map((file) => statSync(file, { throwIfNoEntry: false })?.size ?? 0);
   const size = Math.max(...sizes);
   return { file: paths[sizes.indexOf(size)], size };
 }
 
 /**
- * Inverts the byte at `fraction` of the member's largest table file, and returns the file's path.
+ * Inverts the byte at `fraction` of the member's largest file, and returns the file's path.
  * @param {import('./cluster.js').NodeStatus} member
  */
-export async function invertByte(member, fraction = 0.5) {
-  const { file, size } = await findLargestTable(member);
+export async function invertByte(member, fraction = 0.5, suffix = '') {
+  const { file, size } = await findLargestTable(member, suffix);
   await invertByteAt(file, Math.floor((size - 1) * fraction));
   return file;
 }

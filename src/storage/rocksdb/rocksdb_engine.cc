@@ -72,6 +72,8 @@ constexpr std::uint64_t cached_file_read_divisor = 4;
 // Reads by key bypass a page cache that can hold less than this part of the files. Its few hits
 // would save less than filling it costs. See journal/miss_path.md.
 constexpr std::uint64_t useful_page_cache_divisor = 4;
+// See TablePolicy::fits_in_ballast.
+constexpr std::uint64_t ballast_share_divisor = 4;
 constexpr std::uint64_t min_block_cache_bytes = 512 * kibibyte;
 constexpr std::size_t block_bytes = 16 * kibibyte;
 
@@ -386,6 +388,9 @@ class RocksDbEngine final : public Engine {
     EngineStatistics statistics{get_property(Properties::kLiveSstFilesSize),
                                 std::uint64_t(count_level0_files()),
                                 get_property(Properties::kEstimatePendingCompactionBytes)};
+    policy_.fits_in_ballast =
+        is_disk_full && policy_.ballast &&
+        statistics.file_bytes < policy_.ballast->measure_file() / ballast_share_divisor;
     limit_trash();
     error_listener_->resume_deletions(*database_);
     statistics.has_operator_request = reclaimer_->reclaim_space(is_disk_full);

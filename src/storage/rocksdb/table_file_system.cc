@@ -125,7 +125,7 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
   }
 
   bool has_room_for_compaction() const {
-    if (policy_.is_reclaiming) return true;
+    if (policy_.is_reclaiming || policy_.fits_in_ballast) return true;
     struct statvfs disk{};
     return fstatvfs(file_->get_descriptor(), &disk) != 0 ||
            disk.f_bavail * disk.f_frsize >= min_free_bytes;

@@ -38,6 +38,9 @@ struct TablePolicy {
   std::atomic<double> compaction_weight = 1;
   // While a compaction frees removed data, it may take the last free bytes and the ballast.
   std::atomic<bool> is_reclaiming = false;
+  // So may any compaction while the table files are a small part of the ballast. Garbage collection
+  // lets write-backs go on without free space, and level 0 would otherwise grow without end.
+  std::atomic<bool> fits_in_ballast = false;
   // Covers every blocking read but those of compactions and scrubs.
   mutable ReadStallTimer read_stall_timer;
   // Both are constant, and `ballast` may be null.

@@ -421,6 +421,30 @@ TEST(ValueFileEngineTest, TheKeyEngineHasOnlyTheValuesUntilFilesAreEnabled) {
   EXPECT_EQ(host.read_model(), host.model);
 }
 
+TEST(ValueFileEngineTest, OnlyValuesThatResembleOneAnotherGetADictionary) {
+  for (const bool is_random : {false, true}) {
+    EngineHost host;
+    host.options.max_file_bytes = 16 * kibibyte;
+    ASSERT_TRUE(host.open_engine().ok());
+    host.engine->enable_files();
+    Change change = host.make_large_puts(1);
+    const std::string common_bytes = host.draw_value(large_value_bytes);
+    for (auto& [key, value] : change.entries) {
+      value = common_bytes + key;
+      if (is_random) std::ranges::generate(*value, [&] { return char(host.draw_below(256)); });
+    }
+    ASSERT_TRUE(host.write_change(change).ok());
+    ASSERT_TRUE(host.open_engine().ok());
+    EXPECT_EQ(host.read_model(), host.model);
+    const ValueDirectory files(host.get_file_system(), directory, {}, host.options);
+    const auto keys =
+        *make_memory_engine_factory(host.get_file_system()).open_engine(directory, {});
+    const Catalog catalog = *Catalog::load(files, *keys->create_snapshot());
+    EXPECT_EQ(catalog.find_newest_dictionary() == nullptr, is_random);
+    EXPECT_EQ(catalog.sum_file_bytes() < key_count * large_value_bytes / 2, !is_random);
+  }
+}
+
 TEST(ValueFileEngineTest, SmallFilesAreMerged) {
   EngineHost host;
   host.options.max_file_bytes = mebibyte;

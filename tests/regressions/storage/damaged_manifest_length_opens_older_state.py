@@ -40,7 +40,9 @@ def trim_log(member):
 
 
 def case():
-    with Cluster(1, 1, cache_bytes="64MiB", shutdown_timeout_ms=10000) as cluster:
+    # The documents fit one memtable. After two write-backs, the last record could be that of a
+    # compaction, whose inputs are gone.
+    with Cluster(1, 1, cache_bytes="1GiB", shutdown_timeout_ms=10000) as cluster:
         members, _ = load_documents(cluster)
         if not HAS_WHOLE_LOG:
             trim_log(members[0])
