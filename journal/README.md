@@ -30,7 +30,7 @@ The files describe the code at the time of the decision. [bugs/](bugs) has one w
 - [One budget for maintenance](io_budget.md)
 - [Freeing removed ranges, and files cut at range bounds](reclamation.md)
 - [What a member does with damaged data](damage.md)
-- [Value files: crash safety, not built yet](value_files.md)
+- [Value files](value_files.md)
 - [Exact document counts](exact_counts.md)
 - [Staying on RocksDB 7.8.3](rocksdb_version.md)
 - [Suspected storage bugs that did not reproduce](suspected_storage_bugs.md)

@@ -1,113 +1,113 @@
-# Value files: crash safety (a design; nothing is built)
+# Value files
 
 ## Problem
 
-Compaction rewrites each document again and again. A standalone model of the write path (uniform overwrites of the
-generator's documents) took 58 µs and 9.8 KB per written document and member, against 26 µs with RocksDB's blob files and 6 µs with an append-only
-value log. That log had no persistent index and no recovery. This page decides those first, because the files would hold the only copies of users' data.
-Every number below that is not from that model is a proposal.
+Compaction rewrote each document again and again. A standalone model of the write path (uniform overwrites of the generator's documents) took 58 µs and
+9.8 KB per written document and member, against 26 µs with RocksDB's blob files and 6 µs with an append-only value log. That log had no persistent index and no
+recovery, and took 1.9 times the space. The files hold the only copies of users' data, so crash safety was designed first.
+
+## Results
+
+One run each on a busy 32-core guest, with all nodes on 4 CPUs: `benchmarks/steady_state.js` with 300,000 documents, 8,000 reads/s and 2,000 writes/s.
+
+| Layout | Disk bytes per write and member | Mean file bytes per document |
+|---|---|---|
+| Leveled compaction | 25,400 | 1,680 |
+| Blob files | 19,800 | 1,870 |
+| Value files | 5,870 | 1,080 |
 
 ## Where it sits
 
-`ValueFileEngine` implements `storage::Engine` over another `Engine`, which holds keys, pointers and small values. It reaches its files only through
-`runtime::FileSystem`. So the simulator runs it over `MemoryEngine` under power losses, and `Store`, the log and the digests see only whole values.
-It replaces `ChunkedValues`: a large value is a record like any other, and no compaction holds it.
+`ValueFileEngine` implements `storage::Engine` over another one, the *key engine*, which holds keys, pointers and small values. It reaches its files only through
+`runtime::FileSystem`. So the simulator runs it over `MemoryEngine` under power losses, and `Store`, the log and the digests see only whole values. `values/format.h` and
+`values/catalog.h` have the layouts.
 
-There is **one commit point, the inner engine's atomic batch**, and no second manifest. That batch carries the applied index, the pointers, and the
-list of files. Two commit points would need a protocol between them, with a failure at each of its steps.
+There is **one commit point, the key engine's atomic batch**, and no second manifest. That batch carries the applied index, the pointers, and the list of files.
 
-| Item | Layout |
-|---|---|
-| File `engine-N/<number>.values` | A header (magic, format, random 64-bit file id, dictionary), records, and a footer (id, record count, byte count). Written once, then immutable. |
-| Record | Checksum, key size, value size, codec, key, value. The checksum is seeded with the file id and the offset, so a misdirected write or a stale block fails it. |
-| Pointer, the inner value | A marker, the value's size, and up to four of (file number, offset, size): the base and its deltas |
-| File entry, under `0xFF 0xFF "v" number` | File id, size, key bounds, hot or cold |
-| Allocator entry | The next file number |
+1. A file and its name are synced before the batch that lists it begins.
+2. Every pointer of a committed state names a file that this state lists.
+3. A file is deleted only after the batch that removed its entry has returned success, and after every snapshot from before that batch is gone.
+4. Only a write-back changes pointers.
+5. Whether a record is garbage is decided by reading its key's pointer. Estimates only choose the files.
 
-A record holds its key, so garbage collection and a scrub can start from the file, and a read checks that the pointer led to the right key.
-
-## Invariants
-
-1. **A file, and its name in the directory, are synced before the batch that lists it begins.**
-2. **Every pointer of a committed state names a file that this state lists.** A batch adds a file's entry with its first pointers, and removes it with or after its last.
-3. **A file is unlinked only after the batch that removes its entry has returned success,** and after every snapshot from before that batch is gone.
-4. **Only `Engine::write` and garbage collection change pointers, both on the ordered `storage` pool.** No batch is prepared from a state older than the last commit.
-5. **A file number is used once.** The allocator continues above both its entry and the highest name in the directory.
-6. **Whether a file is garbage is decided by reading pointers, never by a counter.** Counters only choose which file to examine.
-
-## A write-back, and a power loss at each step
-
-| Step | State after a power loss there | The next start |
+| Power loss during | Leaves | The next start |
 |---|---|---|
-| Create and write the file | An unlisted, partial file | Deletes it |
-| Sync it and the directory | An unlisted file | Deletes it |
-| Read back its footer and first record | The same | The same |
-| Commit pointers, file entry and applied index | The old state with an unlisted file, or the new state | Replays the log from the old index, or nothing |
-| Return; the log may now be trimmed | The new state | |
+| Writing or syncing a file | An unlisted file | Deletes it |
+| The key engine's batch | That, or the new state | Replays the log from the old index, or nothing |
+| The wait for a victim's last snapshot | An unlisted victim | Deletes it |
 
-A start reads the file entries and lists the directory, and opens no value file, so its time depends on the number of files (8,000 of 128 MiB per terabyte)
-and not on their bytes. A listed file that is missing or has another size is damage.
+A failed write of the key engine **may have committed**. Its files therefore stay, with its victims, and the repeat reuses them.
 
-A failed inner write **may have committed**. Its value file therefore stays, the repeat reuses it, and only a later start may delete it. After a failed sync of
-a value file, the repeat writes a new file from the memtable, because the page cache may claim bytes that the disk lacks.
-
-Deleting unlisted files at a start is the one step that can destroy data: a damaged MANIFEST can make an older state open, in which newer files look unlisted.
-It is safe only because the engine opens an older state [only if the log continues from it](bugs/torn_manifest_append_stops_set.md). That check must also
-require every value file of the older state to exist, since garbage collection may have deleted some after the lost record.
+Deleting unlisted files at a start is the one step that can destroy data: a damaged MANIFEST can make an older state open, in which newer files look unlisted. The engine opens
+an older state [only if the log continues from it](bugs/torn_manifest_append_stops_set.md), and now also only if each of its value files exists, since a collection may have deleted
+some after the lost record. Nothing is deleted before every listed file has opened.
 
 ## Garbage collection
 
-1. On a maintenance thread, read a victim's records, look each key up in a snapshot, and write the live ones to a new file. Sync it as above.
-2. On the `storage` pool, between two write-backs, look the keys up again. Replace the pointers that are unchanged, add the new file's entry, and
-   remove the victim's, in one batch that repeats the current applied index.
-3. Unlink the victim when the snapshots from before that batch are gone.
+A `Relocation` reads its victims' indexes, and only then takes a snapshot. It looks each key up, copies the live values to new files in key order, and waits.
+From the snapshot on, every write-back marks the keys that it changes. The next write-back adds the unmarked pointers, the new files and the victims' removal to its own batch.
 
-A record that was dead in step 1 cannot come alive: a new pointer names only new records and those of the pointer that it replaces. A pointer that gained a delta
-between the steps still names the victim, so step 2 substitutes the moved element in the *current* pointer instead of comparing whole pointers. Step 2 can be long for
-a victim with 60,000 records; it needs only the keys that write-backs changed since the snapshot, which the engine keeps in memory while a collection runs.
+An unreadable live record stops the collection and reports damage. Those victims are then tried singly, a minute apart, so that one damaged file holds up no other.
+The conversion of an old store is a relocation whose keys come from a scan of the key engine. Pointers are too small to start the compactions that drop the values beneath them,
+so it requests those itself, and stays at most two steps ahead of them.
 
-**An unreadable record stops the collection of its file and reports damage.** Its key is unknown, so nothing proves it dead. A failed look-up does the same.
-A power loss before the commit leaves an unlisted new file, and one after it an unlisted victim.
+## What changed from the first design
 
-A drop or a move out removes a key range. A cold file whose key bounds lie in that range, and which the range's batch finds listed, loses its entry in that same batch.
-That needs no free space. Other files are left to the collection.
+| First design | Built | Why |
+|---|---|---|
+| A collection commits with a batch of its own | It is part of the next write-back | An own batch needed its own rule for a failure that may have committed, a refresh of the store's base snapshot, and one more file in level 0. The price is a write-back that comes up to 10 s early. |
+| Remember the keys that write-backs change during a collection | Gather the collection's keys first, and mark those | The first is unbounded during a bulk load. Hashes would be smaller, but a collision would skip a live record and then delete its file. |
+| Each record holds its key | An index at the file's end | A collection reads only the index and the live records, and a file that has expired whole costs no read of its values. |
+| A fixed marker tells a pointer from a value | A random tag per store | An old store holds chunks of users' binary data, which can imitate any fixed marker. |
+| A file id in a header, and a stored allocator of numbers | The id is in the file's name, and seeds every checksum | A scrub then needs no catalog, and a reused number cannot match an old file. |
+| A dictionary per cold file, stored twice | Shared dictionaries in the key engine, for hot files too | 16,000 files of 32 KiB are 500 MB per terabyte. And the dictionary matters most of all, see below. |
+| It replaces `ChunkedValues` | That stays above it | A store must stay readable by 0.2.0 until the upgrade is finalized, and chunks bound a record at 512 KiB. |
+| A scrub checks every pointer | Not built | Only a bug could break invariant 2, and the scan would be of the whole key engine. A `CHECK` before each commit verifies it for the victims' sampled keys, and a read reports a bad pointer as damage. |
+| Deltas for long documents | Not built | A pointer's size is checked exactly, so a longer form can be added. |
 
-## Deltas
-
-A write-back may store a patch against the value that the inner engine holds, instead of the whole value. The pointer then lists both records, so it commits atomically with
-the applied index, and a read fetches all parts at once. The fifth version is whole, as is one whose deltas would exceed half of the base. Each patch has the checksum of its
-result. The base must be the *written-back* version, not the log's predecessor: a memtable merges several updates, and members write back at different times. So the
-memtable has to keep that version, or the write-back stores the whole value. It must never read a base from disk.
-
-## The other promises
-
-| Promise | Rule |
-|---|---|
-| Checkpoints | Hard links to the listed value files, made on the `storage` pool with the inner checkpoint. Collection runs there too, so no batch comes between them. |
-| Rebuild | Files travel as table files do. `verify_file` checks every record, and the install checks the file entries against the directory. |
-| Scrub | Reads every value file. A second pass checks that each pointer names a listed file, which is invariant 2. |
-| Damage | A bad record fails only its key, with `corruption`, so `SnapshotMerge` works unchanged. A damaged dictionary loses the whole file, so it is stored twice. |
-| Full disk | Value files take the ballast at `Priority::table_file`. A collection needs room for its live bytes, so on a full disk it takes the emptiest files first, one at a time. |
-| Digests, backups, moves | Read through the snapshot, and never see a pointer |
-| Snapshots | Each holds a shared list of open files. An unlinked file stays readable through its descriptor. |
-| Upgrade | The first pointer raises the store's format version, which cb28899 refuses. So pointers are written only from the cluster version that introduces them, and a checkpoint with them reaches only such members. Conversion is a collection whose victim is a key range of inline values. |
-
-## Options
+## Finding the garbage
 
 | Option | Verdict |
 |---|---|
-| RocksDB's blob files | Far less code, and crash safety is RocksDB's. But 26 µs, misses of 80 µs against 49, and the simulator never runs them. To be built as the comparison. |
+| Exact counters | Each write would first look up the old pointer, which costs about as much as all the rest, and a removed range would need a scan. |
+| A periodic scan of all pointers | To notice 5% of change, it reads 20 pointers per write. |
+| Looking up a sample of each file again and again | It needs a schedule, and is late after a drop. |
+| **64 sampled keys per file, kept in memory** | A write-back merges its sorted keys and ranges with them, without any look-up. They take about 100 MB per terabyte. After a start they are looked up once, 16 files a second. |
+
+The emptiest files are collected while garbage exceeds 25%. Survivors of hot and of cold files are not mixed, since shipments of one age expire together.
+
+**The price:** a range that moves out leaves its garbage spread over every file. Freeing 5% would rewrite the other 95%, so its space returns only at 25%, where compactions freed it at 5%.
+
+## Compression
+
+The generator's documents of 2,048 bytes, each compressed alone, on a busy 32-core guest whose times are about twice a quiet one's. Table files take 960 to 1,110 bytes.
+
+| Codec | Dictionary | Bytes | µs to compress | µs to decompress |
+|---|---|---|---|---|
+| LZ4 | None | 1,425 | 7.8 | 0.9 |
+| LZ4 | 8 KiB | 881 | 12 | 2.5 |
+| **LZ4** | **32 KiB** | **816** | **10** | **2.7** |
+| LZ4 | 64 KiB | 792 | 9.5 | 2.8 |
+| Zstandard -1 | 32 KiB | 712 | 18 | 6.6 |
+| Zstandard 1 | None | 1,038 | 22 | 8.8 |
+| Zstandard 1 | 32 KiB | 673 | 25 | 10 |
+
+A dictionary of concatenated samples makes a record smaller than its share of a 16 KiB block. Zstandard for cold files would save a sixth more, and make their scans several times as
+expensive. The generator's vocabulary is small, so real documents may gain less. A dictionary that saves under 5% is not used.
+
+## Wrong guesses
+
+- **That compactions would stop mattering.** With the first level still sized for batches of documents, every eight write-backs rewrote all the pointers. Compactions took 44 of 122 µs per
+  operation, on the busy guest. The first level is now half a memtable. By calculation that costs a store of small documents a tenth more compaction; it was not measured.
+- **That a full disk ends in a refusal soon.** Garbage collection frees what updates replace, so write-backs went on within the ballast while no compaction was allowed, and level 0 grew until
+  its alert fired. Compactions now run there while the table files are small beside the ballast.
+- Range statistics read every document only to add up their sizes. A pointer therefore holds its value's size, and `ReadMode::sizes` reads no value file.
+
+## Other options
+
+| Option | Verdict |
+|---|---|
+| RocksDB's blob files | See the results. Its garbage collection is tied to compactions and goes by age, so it rewrites cold documents as often as hot ones. It has no dictionary, and the simulator never runs it. |
 | Using the operation log as the value log | It saves one write of each document. But the log holds patches, is in time order, and its retention would depend on garbage collection. |
 | Appending to an open value file across write-backs | Fewer small files. But a torn append touches the block of committed records, and a hard link would share a growing file. Collection merges small files instead. |
-| Exact live counters, and deletion at zero | Each overwrite would first read the old pointer, range removals would need a scan, and one wrong count would delete live data. |
 | A separate manifest of value files | A second commit point |
-
-## What must be tested before any user can reach it
-
-- The model checker over `ValueFileEngine` and `MemoryEngine`, with a power loss at each file system call of a write-back, a collection, a checkpoint and a start.
-- A mutation for each invariant: no directory sync, an unlink before the commit, a pointer replaced without the second look-up, a skipped unreadable record.
-- A delta written between the two steps of a collection; a range removed between them; a snapshot held across both.
-- A failed inner write that did commit, followed by a crash, and by a repeat.
-- A damaged last MANIFEST record after a collection has deleted its victim.
-
-Open: how hot and cold are told apart, whether a dictionary keeps the space within 1.5 times today's (the model took 1.9 times without one), and scan speed over hot files.
