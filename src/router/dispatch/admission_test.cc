@@ -163,8 +163,18 @@ TEST_F(RouterAdmissionTest, BatchBecomesBulkWorkAtItsSecondShard) {
   EXPECT_GT(bulk_count, 40);
 }
 
+TEST_F(RouterAdmissionTest, RefusalsMayUseTheRouterWhileNoOtherShardHasCommands) {
+  cluster_.router_runtime.get_host().cpu_costs.per_resumption = 20us;
+  start_closed_loops(1000);
+  const Duration initial_cpu_time = cluster_.router_runtime.get_cpu_time();
+  cluster_.world.run_for(2s);
+  EXPECT_GT(cluster_.router_runtime.get_cpu_time() - initial_cpu_time, 1700ms);
+  EXPECT_GT(reply_counts_[first_shard_read][success_code], 1800);
+}
+
 TEST_F(RouterAdmissionTest, RefusalsLeaveTheRouterTimeForOtherClients) {
   cluster_.router_runtime.get_host().cpu_costs.per_resumption = 20us;
+  tasks_.spawn(send_commands(second_shard_read, 50ms, no_limit));
   start_closed_loops(1000);
   const Duration initial_cpu_time = cluster_.router_runtime.get_cpu_time();
   cluster_.world.run_for(2s);

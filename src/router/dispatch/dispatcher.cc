@@ -268,9 +268,10 @@ rpc::Admission Dispatcher::admit_call(const ShardState& state, RequestKind kind)
   admission.is_bulk |=
       !context_.expects_reply || (task.work_class != WorkClass::point && !task.is_request);
   admission.percent = std::min(admission.percent, state.client->get_admitted_percent(kind));
+  RefusalPacer& refusal_pacer = context_.services.refusal_pacer;
+  if (admission.percent == rpc::all_percent) refusal_pacer.record_unaffected_command();
   const bool should_wait = admission.percent < rpc::all_percent && !admission.is_bulk &&
-                           state.health.is_below_limit(kind) &&
-                           context_.services.refusal_pacer.is_starved();
+                           state.health.is_below_limit(kind) && refusal_pacer.is_starved();
   if (should_wait) admission.percent = rpc::all_percent;
   if (admission.percent < rpc::all_percent) {
     const bool is_excess = draw_excess(runtime, admission.percent);

@@ -8,7 +8,9 @@ namespace {
 // journal/admission_control.md has the measurements behind these values.
 constexpr Duration window_duration = 100ms;
 // The share of the time in which the loop is not idle. Above it, other requests begin to queue.
-constexpr double max_utilization = 0.7;
+constexpr double max_shared_utilization = 0.7;
+// The same if refusals take time from no other shard's commands and from no other process.
+constexpr double max_exclusive_utilization = 0.97;
 // However busy the router is, it refuses this many commands a second, and this share of the others.
 constexpr double min_refusal_rate = 200;
 constexpr double min_refusal_share = 0.125;
@@ -79,6 +81,9 @@ void RefusalPacer::evaluate_window(MonotonicTime now) {
   const double utilization = cpu_share + run_queue_share;
   const double refusal_rate = std::exchange(refusal_count_, 0) / seconds;
   const double other_rate = std::exchange(request_count_, 0) / seconds - refusal_rate;
+  const bool is_shared =
+      std::exchange(has_unaffected_command_, false) || run_queue_share_ > min_starved_share;
+  const double max_utilization = is_shared ? max_shared_utilization : max_exclusive_utilization;
   if (utilization > max_utilization) max_rate_ = std::min(max_rate_, refusal_rate);
   // Without refusals, the windows that would have raised the rate are not evaluated.
   if (seconds > to_seconds(max_refusal_delay)) max_rate_ = unlimited_rate;

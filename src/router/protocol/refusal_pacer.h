@@ -38,6 +38,8 @@ class RefusalPacer {
 
   // Call it once for each request that has arrived.
   void record_request() { ++request_count_; }
+  // Call it for each command whose shard does not shed.
+  void record_unaffected_command() { has_unaffected_command_ = true; }
   // Returns true if a refusal may be sent at once. Otherwise it needs a Ticket.
   bool try_send_refusal();
   // Whether the router mostly waits for a CPU. The shards then probably share those CPUs, and a
@@ -68,6 +70,7 @@ class RefusalPacer {
   // In the current window.
   double request_count_ = 0;
   double refusal_count_ = 0;
+  bool has_unaffected_command_ = false;
   // A moving average of the share of the time that the loop spends in the run queue.
   double run_queue_share_ = 0;
   // Refusals per second.
