@@ -149,6 +149,21 @@ Beside an overloaded shard, the router was 99% busy and refused 25,000 commands 
 - The delay of 150 to 300 ms in the reader's first seconds was the reader's own. Node's event loop lagged while it compiled and opened connections, also without an overload. The benchmark now discards them.
 - First attempt: every refusal could wait for a second. Clients with a timeout of 250 ms then reconnected instead, 48,000 times in 6 s. Each abandoned refusal now shortens its client's limit.
 
+The first attempt on the idle guest, one run, with a quota of 0.3:
+
+| | Paced | A threshold of 3 ms |
+|---|---|---|
+| Other shards' p99 through Node and PyMongo, ms | 20.7 and 17.2, from 10.3 and 6.5 | 48.5 and 38.7, from 6.3 and 4.9 |
+| Goodput at 150% and 300% with a timeout of 250 ms and back-off, % of adjacent closed loops | 91 and **68** | 82 and 109 |
+| The other six cells | 90 to 110 | 83 to 113 |
+| Admitted p99 at 300%, ms | **1,900** | 72 to 82 |
+
+Delayed refusals held all of the generator's connections, although no other shard had traffic to protect. Without such traffic the limit is therefore 97%. On the busy host, the p99 was then
+78 to 91 ms again. The goodput at 300% with 250 ms and back-off was 60% and 71% against 72%, and one run at 150%, with a generator of one thread, fell to 25% before this change.
+A retry that is admitted just before its client's timeout is wasted, and the router cannot recognize it without `maxTimeMS`.
+
+Much of the earlier shortfall was the measurement. Capacity was taken in a new cluster's first seconds, and the same runs reach only 54% to 89% of that. Later, background threads, probably flushing, take a quarter of the quota for 2 s at a time.
+
 ## A queue behind the queue
 
 In the simulator's overloads, requests took up to 407 ms while the point queue stayed below 60 ms, and one seed missed its goodput. The member's time went into copying large writes to its followers,
