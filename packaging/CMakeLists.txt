@@ -2,7 +2,7 @@
 
 include(GNUInstallDirs)
 install(TARGETS waybill)
-foreach(role config router shard)
+foreach(role config router shard spare)
   # A stopping router finishes its running commands, however long an updateMany takes.
   set(stop_timeout 30s)
   if(role STREQUAL router)

@@ -40,6 +40,13 @@ groups:
         annotations:
           summary: 'The catalog of {{ $labels.job }} is empty or outdated; run `waybill cluster status`.'
 
+      - alert: WaybillMemberDead
+        expr: max by (job) (waybill_dead_members) > 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: 'A member of {{ $labels.job }} is dead and has not been replaced; run `waybill cluster status`.'
+
       - alert: WaybillRangesLost
         expr: waybill_lost_collections > 0
         labels: { severity: critical }

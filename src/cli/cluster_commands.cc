@@ -30,12 +30,13 @@ Status run_on_replica_set(
   ASSIGN_OR_RETURN(auto cluster, cluster::LocalCluster::open(arguments.target.directory));
   const auto node = cluster.get_layout().find_node(arguments.name);
   const std::string set_name = node.ok() ? node->set_name : arguments.name;
-  const replication::ReplicaSet replica_set = cluster.get_layout().get_replica_set(set_name);
-  if (set_name.empty() || replica_set.members().empty()) {
+  const std::vector<replication::ReplicaSet> sets = cluster.list_current_sets();
+  const auto replica_set = std::ranges::find(sets, set_name, &replication::ReplicaSet::name);
+  if (replica_set == sets.end()) {
     return make_error(ErrorCode::node_not_found, "the cluster has no replica set or member '{}'",
                       arguments.name);
   }
-  return action(cluster.get_administrator(), replica_set);
+  return action(cluster.get_administrator(), *replica_set);
 }
 
 CLI::App& ClusterCommands::add_command(const std::string& name, const std::string& description,

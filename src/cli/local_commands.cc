@@ -12,8 +12,8 @@ Status start_cluster(const ClusterArguments& arguments) {
   ASSIGN_OR_RETURN(const LocalCluster cluster,
                    LocalCluster::start(arguments.target.directory, arguments.start));
   const cluster::Layout& layout = cluster.get_layout();
-  fmt::print("{} nodes are running; their logs are in {}/logs.\n{}\n", layout.nodes.size(),
-             layout.directory, layout.get_uri());
+  fmt::print("{} nodes are running; their logs are in {}/logs.\n{}\n",
+             layout.list_active_nodes().size(), layout.directory, layout.get_uri());
   return {};
 }
 
@@ -60,6 +60,10 @@ void register_local_commands(ClusterCommands& commands) {
   CLI::App& start = commands.add_local_command(
       "start", "Create or restart a cluster on this host, and print its URI", start_cluster);
   add_start_options(start, commands.get_arguments().start);
+  start
+      .add_option("--spares", commands.get_arguments().start.spare_count,
+                  "Nodes that wait to replace dead members")
+      ->check(CLI::Range(0, 1000));
 
   commands.add_local_command("stop", "Stop every node and keep the data", stop_cluster);
   add_set_option(

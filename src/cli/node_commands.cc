@@ -1,4 +1,4 @@
-// waybill router|shard|config|settings|generate-credentials
+// waybill router|shard|config|spare|settings|generate-credentials
 
 #include <algorithm>
 #include <map>
@@ -23,6 +23,7 @@ struct NodeArguments {
 
 bool is_flag_used(Role role, std::string_view setting_name) {
   if (setting_name == "shard" || setting_name == "members") return role == Role::shard;
+  if (setting_name == "advertised_address") return role == Role::spare;
   return setting_name != "data_directory" || role != Role::router;
 }
 
@@ -102,6 +103,8 @@ void register_node_commands(CLI::App& app, int& exit_code) {
   register_role_command(app, exit_code, Role::router, "Run a router, which clients connect to");
   register_role_command(app, exit_code, Role::shard, "Run a member of a shard");
   register_role_command(app, exit_code, Role::config, "Run a member of the config service");
+  register_role_command(app, exit_code, Role::spare,
+                        "Run a node that waits to replace a dead member");
   set_action(*app.add_subcommand("settings", "List the nodes' settings with their defaults"),
              exit_code, print_settings);
   register_credentials_command(app, exit_code);

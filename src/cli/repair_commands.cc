@@ -74,8 +74,8 @@ Result<messages::RecoverCatalogRequest> make_recovery_request(const ClusterArgum
   if (arguments.target.directory.empty()) {
     std::ranges::transform(manifest.shards(), std::back_inserter(sets), messages::make_replica_set);
   } else {
-    ASSIGN_OR_RETURN(const LocalCluster cluster, LocalCluster::open(arguments.target.directory));
-    sets = cluster.get_layout().get_replica_sets();
+    ASSIGN_OR_RETURN(LocalCluster cluster, LocalCluster::open(arguments.target.directory));
+    sets = cluster.list_current_sets();
   }
   for (const replication::ReplicaSet& set : sets) {
     if (set.name() == node::config_set_name) continue;

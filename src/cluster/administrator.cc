@@ -105,6 +105,7 @@ Result<std::unique_ptr<Administrator>> Administrator::connect(const node::Settin
   }
   std::unique_ptr<Administrator> administrator(new Administrator(settings));
   RETURN_IF_ERROR(administrator->reload_credentials());
+  administrator->runtime_.run_task(administrator->observer_.get_config_client().ask_seeds());
   return administrator;
 }
 

@@ -70,7 +70,7 @@ node::Settings make_default_settings(node::Role role) {
   settings.marker_directory = fmt::format("/dev/shm/waybill-{}", geteuid());
   settings.storage.memory_bytes = get_memory_bytes();
   // A shard member has its machine or container to itself. The catalog is small.
-  settings.storage.cache_bytes = role == node::Role::shard
+  settings.storage.cache_bytes = role == node::Role::shard || role == node::Role::spare
                                      ? choose_dedicated_cache_bytes(get_memory_bytes())
                                      : choose_cache_bytes(16);
   settings.replication.log_window_bytes = 0;

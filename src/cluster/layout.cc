@@ -6,7 +6,9 @@
 
 #include "cluster/host_limits.h"
 #include "node/setting_parser.h"
+#include "node/spare.h"
 #include "node/toml.h"
+#include "replication/membership.h"
 
 namespace waybill::cluster {
 namespace {
@@ -27,11 +29,25 @@ std::string format_toml(const toml::table& table) {
 // Returns the members of a set as the settings of `reader` list them.
 std::string format_members(const Layout& layout, std::string_view set_name,
                            const NodeLayout& reader) {
-  replication::ReplicaSet replica_set = layout.get_replica_set(set_name);
-  auto& members = *replica_set.mutable_members();
-  const auto self = std::ranges::find(members, reader.name, &replication::Member::name);
-  if (!reader.replaced_name.empty() && self != members.end()) members.erase(self);
-  return node::format_setting({.field = &replica_set});
+  std::vector<std::string> entries;
+  for (const NodeLayout& node : layout.nodes) {
+    const bool is_joining = node.name == reader.name && !reader.replaced_name.empty();
+    if (node.set_name == set_name && !node.is_spare && !is_joining)
+      entries.push_back(node.name + "=" + node.get_address());
+  }
+  if (set_name != node::config_set_name)
+    entries.resize(std::min<std::size_t>(entries.size(), replication::max_member_count));
+  for (const NodeLayout& node : layout.nodes) {
+    if (node.is_spare && set_name == node::config_set_name)
+      entries.push_back(node.name + "=" + node.get_address());
+  }
+  return fmt::to_string(fmt::join(entries, ","));
+}
+
+void update_role(NodeLayout& node) {
+  if (node.is_spare) node.role = Role::spare;
+  if (node.set_name.empty()) return;
+  node.role = node.set_name == node::config_set_name ? Role::config : Role::shard;
 }
 
 Result<NodeLayout> parse_node(const toml::node& value, const std::string& path) {
@@ -40,10 +56,10 @@ Result<NodeLayout> parse_node(const toml::node& value, const std::string& path) 
                   .set_name = fields["set"].value_or(""),
                   .port = fields["port"].value_or(std::uint16_t{0}),
                   .metrics_port = fields["metrics_port"].value_or(std::uint16_t{0}),
-                  .replaced_name = fields["replaces"].value_or("")};
-  if (!node.set_name.empty()) {
-    node.role = node.set_name == node::config_set_name ? Role::config : Role::shard;
-  }
+                  .replaced_name = fields["replaces"].value_or(""),
+                  .is_spare = fields["is_spare"].value_or(false),
+                  .is_retired = fields["is_retired"].value_or(false)};
+  update_role(node);
   if (node::validate_name(node.name).ok() && node.port != 0 && node.metrics_port != 0) return node;
   return node::locate_error("a node requires a valid name, port and metrics_port", path, value);
 }
@@ -115,6 +131,12 @@ std::vector<NodeLayout> Layout::select_nodes(Role role) const {
   std::ranges::copy_if(nodes, std::back_inserter(selected),
                        [role](const NodeLayout& node) { return node.role == role; });
   return selected;
+}
+
+std::vector<NodeLayout> Layout::list_active_nodes() const {
+  std::vector<NodeLayout> active = nodes;
+  std::erase_if(active, [](const NodeLayout& node) { return node.is_retired; });
+  return active;
 }
 
 std::vector<replication::ReplicaSet> Layout::get_replica_sets() const {
@@ -201,6 +223,15 @@ Result<Layout> load_layout(FileSystem& file_system, const std::string& directory
   ASSIGN_OR_RETURN(const std::string text, read_file(file_system, layout.get_file_path()));
   ASSIGN_OR_RETURN(const toml::table table, node::parse_toml(text, layout.get_file_path()));
   RETURN_IF_ERROR(parse_layout(table, layout));
+  for (NodeLayout& node : layout.nodes) {
+    if (!node.is_spare) continue;
+    ASSIGN_OR_RETURN(const std::optional<messages::Assignment> assignment,
+                     node::read_assignment(file_system, layout.get_data_directory(node)));
+    if (assignment) node.set_name = assignment->replica_set().name();
+    // Without its data, a replaced spare is a spare again.
+    node.is_retired &= assignment.has_value();
+    update_role(node);
+  }
   return layout;
 }
 
@@ -208,10 +239,12 @@ Status save_layout(FileSystem& file_system, const Layout& layout) {
   toml::array nodes;
   for (const NodeLayout& node : layout.nodes) {
     nodes.push_back(toml::table{{"name", node.name},
-                                {"set", node.set_name},
+                                {"set", node.is_spare ? "" : node.set_name},
                                 {"port", node.port},
                                 {"metrics_port", node.metrics_port},
-                                {"replaces", node.replaced_name}});
+                                {"replaces", node.replaced_name},
+                                {"is_spare", node.is_spare},
+                                {"is_retired", node.is_retired}});
   }
   toml::array unregistered_shards;
   for (const std::string& name : layout.unregistered_shards) unregistered_shards.push_back(name);
@@ -244,7 +277,7 @@ std::string format_node_settings(const Layout& layout, const NodeLayout& node) {
     table.insert("cache_bytes", std::int64_t(choose_cache_bytes(member_count)));
     table.insert("log_window_bytes", local_log_window_bytes);
   }
-  if (node.role == Role::shard) {
+  if (node.role == Role::shard && !node.is_spare) {
     table.insert("shard", node.set_name);
     table.insert("members", format_members(layout, node.set_name, node));
     table.insert("io_thread_count", std::int64_t(choose_io_thread_count(layout.nodes.size())));

@@ -25,6 +25,10 @@ struct NodeLayout {
   // The member that it replaces, until that replacement has finished. Meanwhile its own settings
   // do not list it, so that it waits to be added.
   std::string replaced_name;
+  // It starts as a spare. `role` and `set_name` follow the assignment in its data directory.
+  bool is_spare = false;
+  // A spare has replaced it, so only start-node starts it.
+  bool is_retired = false;
 };
 
 // A cluster whose nodes all run on this host, under one directory:
@@ -53,7 +57,9 @@ struct Layout {
   std::vector<std::string> list_owned_paths() const;
   Result<NodeLayout> find_node(std::string_view name) const;
   std::vector<NodeLayout> select_nodes(node::Role role) const;
-  // Returns the config set, then the shards in the order in which they were added.
+  std::vector<NodeLayout> list_active_nodes() const;
+  // Returns the config set, then the shards in the order in which they were added. They include the
+  // members that spares have replaced.
   std::vector<replication::ReplicaSet> get_replica_sets() const;
   replication::ReplicaSet get_replica_set(std::string_view set_name) const;
   // The connection string, without a password.

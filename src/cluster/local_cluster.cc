@@ -7,12 +7,15 @@
 #include <csignal>
 #include <filesystem>
 #include <random>
+#include <set>
 #include <thread>
 
 #include "cluster/health_check.h"
 #include "cluster/host_limits.h"
 #include "cluster/process.h"
 #include "cluster/supervisor.h"
+#include "node/spare_report.h"
+#include "replication/membership.h"
 #include "runtime/real/posix_file_system.h"
 
 namespace waybill::cluster {
@@ -57,6 +60,39 @@ Result<Layout> create_layout(FileSystem& file_system, const std::string& directo
                       directory, path);
   }
   return layout;
+}
+
+Status add_spares(Layout& layout, std::size_t spare_count) {
+  std::vector<NodeLayout> spares;
+  for (std::size_t index = 0; index < spare_count; ++index) {
+    const std::string name = fmt::format("spare-{}", index);
+    if (!layout.find_node(name).ok())
+      spares.push_back({.name = name, .role = Role::spare, .is_spare = true});
+  }
+  if (!spares.empty()) RETURN_IF_ERROR(layout.add_nodes(std::move(spares)));
+  return {};
+}
+
+bool has_spares(const Layout& layout) {
+  return std::ranges::any_of(layout.nodes, &NodeLayout::is_spare);
+}
+
+// `reports` are of all members of `layout`.
+std::set<std::string> list_retired_names(const Layout& layout,
+                                         const std::vector<node::MemberReport>& reports) {
+  std::set<std::string> names;
+  if (!has_spares(layout)) return names;
+  std::vector<replication::ReplicaSet> sets = layout.get_replica_sets();
+  node::adopt_reported_members(sets, reports);
+  for (const node::MemberReport& report : reports) {
+    const auto set = std::ranges::find(sets, report.set_name, &replication::ReplicaSet::name);
+    if (replication::is_removed(*set, report.peer.name) ||
+        layout.find_node(report.peer.name)->is_retired ||
+        (report.status.ok() && report.status->state() == "retired")) {
+      names.insert(report.peer.name);
+    }
+  }
+  return names;
 }
 
 // Returns the options that give the cluster's shape, unless `options` agree with it.
@@ -135,13 +171,14 @@ Result<LocalCluster> LocalCluster::start(const std::string& directory,
   for (const std::string& assignment : options.assignments) {
     RETURN_IF_ERROR(layout->add_setting(assignment));
   }
+  RETURN_IF_ERROR(add_spares(*layout, options.spare_count));
   RETURN_IF_ERROR(file_system.create_directories(layout->directory));
   ASSIGN_OR_RETURN(LocalCluster cluster, connect(*std::move(layout)));
   RETURN_IF_ERROR(cluster.administrator_->check_certificates());
   RETURN_IF_ERROR(check_host(cluster.get_runtime(), cluster.layout_, cluster.layout_.nodes));
   RETURN_IF_ERROR(save_layout(file_system, cluster.layout_));
   if (cluster.layout_.awaits_init) RETURN_IF_ERROR(cluster.initialize());
-  RETURN_IF_ERROR(cluster.start_and_register(std::vector(cluster.layout_.nodes)));
+  RETURN_IF_ERROR(cluster.start_and_register(cluster.layout_.list_active_nodes()));
   return cluster;
 }
 
@@ -184,11 +221,38 @@ Status LocalCluster::start_and_register(const std::vector<NodeLayout>& nodes) {
   });
 }
 
+std::vector<replication::ReplicaSet> LocalCluster::list_current_sets() {
+  std::vector<replication::ReplicaSet> sets = layout_.get_replica_sets();
+  if (has_spares(layout_)) node::adopt_reported_members(sets, administrator_->query_members(sets));
+  return sets;
+}
+
+Status LocalCluster::record_retirements() {
+  if (!has_spares(layout_)) return {};
+  const std::set<std::string> names =
+      list_retired_names(layout_, administrator_->query_members(layout_.get_replica_sets()));
+  return update_layout([&] {
+    for (NodeLayout& node : layout_.nodes) node.is_retired = names.contains(node.name);
+    return Status();
+  });
+}
+
 std::string LocalCluster::describe_nodes() {
   document::Builder builder;
   builder.append_string("uri", layout_.get_uri())
       .append_string("cluster_id", layout_.cluster_id)
       .begin_array("nodes");
+  const auto begin_node = [&](const NodeLayout& node, std::string_view state) {
+    builder.begin_document("")
+        .append_string("name", node.name)
+        .append_string("role", node::get_role_name(node.role))
+        .append_string("state", state)
+        .append_string("address", node.get_address())
+        .append_int32("port", node.port);
+  };
+  const auto get_state = [](const NodeProbe& probe) {
+    return probe.health == Health::unreachable ? "unreachable" : "running";
+  };
   const auto finish_node = [&](const NodeLayout& node) {
     const std::optional<pid_t> pid = find_lock_owner(layout_.get_pid_path(node));
     pid ? builder.append_int32("pid", *pid) : builder.append_null("pid");
@@ -201,20 +265,28 @@ std::string LocalCluster::describe_nodes() {
   const std::vector<NodeLayout> routers = layout_.select_nodes(Role::router);
   const std::vector<NodeProbe> probes = probe_nodes(get_runtime(), routers);
   for (std::size_t index = 0; index < routers.size(); ++index) {
-    builder.begin_document("")
-        .append_string("name", routers[index].name)
-        .append_string("role", "router")
-        .append_string("state",
-                       probes[index].health == Health::unreachable ? "unreachable" : "running")
-        .append_string("address", routers[index].get_address())
-        .append_int32("port", routers[index].port);
+    begin_node(routers[index], get_state(probes[index]));
     if (!probes[index].release.empty()) builder.append_string("release", probes[index].release);
     finish_node(routers[index]);
   }
-  const auto reports = administrator_->query_members(layout_.get_replica_sets());
+  auto reports = administrator_->query_members(layout_.get_replica_sets());
+  const std::set<std::string> retired_names = list_retired_names(layout_, reports);
+  std::erase_if(reports,
+                [&](const auto& report) { return retired_names.contains(report.peer.name); });
   for (const node::MemberReport& report : reports) {
     node::append_member_fields(builder.begin_document(""), report);
     finish_node(*layout_.find_node(report.peer.name));
+  }
+  for (const std::string& name : retired_names) {
+    const NodeLayout node = *layout_.find_node(name);
+    begin_node(node, "retired");
+    finish_node(node);
+  }
+  const std::vector<NodeLayout> spares = layout_.select_nodes(Role::spare);
+  const std::vector<NodeProbe> spare_probes = probe_nodes(get_runtime(), spares);
+  for (std::size_t index = 0; index < spares.size(); ++index) {
+    begin_node(spares[index], get_state(spare_probes[index]));
+    finish_node(spares[index]);
   }
   std::vector<node::Problem> problems = administrator_->find_problems(reports);
   for (std::size_t index = 0; index < routers.size(); ++index) {
@@ -222,6 +294,9 @@ std::string LocalCluster::describe_nodes() {
     problems.push_back({false, routers[index].name + " is unreachable"});
   }
   node::append_cluster_fields(builder.end_nested(), reports);
+  node::append_replacements(
+      builder, get_runtime().run_task(administrator_->get_observer().list_spares(reports)),
+      problems);
   node::append_problems(builder, problems);
   return builder.finish();
 }
@@ -250,14 +325,15 @@ Status LocalCluster::restart_nodes(const std::vector<std::string>& assignments) 
     }
     RETURN_IF_ERROR(layout_.add_setting(assignment));
   }
-  RETURN_IF_ERROR(wait_until_ready(get_runtime(), layout_, layout_.nodes));
+  RETURN_IF_ERROR(record_retirements());
+  RETURN_IF_ERROR(wait_until_ready(get_runtime(), layout_, layout_.list_active_nodes()));
   RETURN_IF_ERROR(update_layout([&]() -> Status {
     for (const std::string& assignment : assignments)
       RETURN_IF_ERROR(layout_.add_setting(assignment));
     return {};
   }));
   std::chrono::steady_clock::time_point next_router_time;
-  for (const NodeLayout& node : layout_.nodes) {
+  for (const NodeLayout& node : layout_.list_active_nodes()) {
     if (node.role == Role::router) std::this_thread::sleep_until(next_router_time);
     // A router finishes its running commands, however long they take.
     const Duration drain_wait = node.role == Role::router ? Duration(24h) : Duration::zero();
@@ -271,6 +347,8 @@ Status LocalCluster::restart_nodes(const std::vector<std::string>& assignments) 
 }
 
 Status LocalCluster::stop() {
+  // A failure, as on a full disk, only makes the next start include the retired members.
+  std::ignore = record_retirements();
   // Routers first, so that their running commands can finish.
   RETURN_IF_ERROR(stop_nodes(layout_, layout_.select_nodes(Role::router), SIGTERM));
   return stop_nodes(layout_, layout_.nodes, SIGTERM);
@@ -307,8 +385,9 @@ Result<replication::ReplicaSet> LocalCluster::add_shard(bool should_register) {
 
 Result<NodeLayout> LocalCluster::replace_member(const std::string& name) {
   ASSIGN_OR_RETURN(const NodeLayout removed, layout_.find_node(name));
-  if (removed.role == Role::router) {
-    return make_error(ErrorCode::illegal_operation, "{} is a router, not a member", name);
+  if (removed.set_name.empty()) {
+    return make_error(ErrorCode::illegal_operation, "{} is a {}, not a member", name,
+                      node::get_role_name(removed.role));
   }
   NodeLayout added;
   RETURN_IF_ERROR(update_layout([&]() -> Status {

@@ -20,6 +20,8 @@ struct StartOptions {
   std::optional<std::uint32_t> shard_count;
   std::optional<std::uint32_t> router_count;
   std::optional<std::uint16_t> base_port;
+  // An existing cluster gets further spares until it has had this many.
+  std::uint32_t spare_count = 0;
   // "NAME=VALUE", kept for later starts.
   std::vector<std::string> assignments;
 };
@@ -37,6 +39,8 @@ class LocalCluster {
   const Layout& get_layout() const { return layout_; }
   Administrator& get_administrator() { return *administrator_; }
 
+  // As Layout::get_replica_sets, but with the members that the running ones report.
+  std::vector<replication::ReplicaSet> list_current_sets();
   // Returns the BSON form of `waybill cluster status --json`.
   std::string describe_nodes();
   Status start_node(const std::string& name);
@@ -64,6 +68,8 @@ class LocalCluster {
   RealRuntime& get_runtime() { return administrator_->get_runtime(); }
   // Applies `edit` to the stored layout, which another command may have changed, and saves it.
   Status update_layout(const std::function<Status()>& edit);
+  // Notes which members spares have replaced, while the running nodes still tell.
+  Status record_retirements();
   // Starts the config members and forms the cluster.
   Status initialize();
   Status start_and_register(const std::vector<NodeLayout>& nodes);

@@ -60,8 +60,9 @@ Result<pid_t> spawn_node(const Layout& layout, const NodeLayout& node) {
   std::ofstream file(layout.get_settings_path(node));
   file << format_node_settings(layout, node) << std::flush;
   if (!file) return make_system_error("write", layout.get_settings_path(node));
+  const node::Role role = node.is_spare ? node::Role::spare : node.role;
   return spawn_detached_process(
-      {std::string(node::get_role_name(node.role)), "--settings", layout.get_settings_path(node)},
+      {std::string(node::get_role_name(role)), "--settings", layout.get_settings_path(node)},
       layout.get_log_path(node));
 }
 
@@ -166,7 +167,8 @@ Status wait_until_serving(Administrator& administrator, const Layout& layout,
                           const std::vector<NodeLayout>& nodes) {
   std::vector<NodeLayout> routers;
   std::vector<NodeLayout> members;
-  for (const NodeLayout& node : nodes) (node.set_name.empty() ? routers : members).push_back(node);
+  for (const NodeLayout& node : nodes)
+    (node.role == node::Role::router ? routers : members).push_back(node);
   std::vector<replication::ReplicaSet> replica_sets = layout.get_replica_sets();
   std::erase_if(replica_sets, [&](const replication::ReplicaSet& replica_set) {
     return std::ranges::count(members, replica_set.name(), &NodeLayout::set_name) == 0;

@@ -17,6 +17,7 @@
 #include "config/reconciliation/shard_reset.h"
 #include "config/topology/cluster_lifecycle.h"
 #include "config/topology/commit_witness.h"
+#include "config/topology/member_supervisor.h"
 #include "config/topology/membership_monitor.h"
 
 namespace waybill::config {
@@ -24,13 +25,15 @@ namespace {
 
 // The work of one term as primary. Destroying it cancels that work.
 struct PrimaryTasks {
-  PrimaryTasks(const Context& context, CommitWitness& witness, std::uint64_t& balancer_round_count)
+  PrimaryTasks(const Context& context, CommitWitness& witness, MemberSupervisor& supervisor,
+               std::uint64_t& balancer_round_count)
       : collections(context),
         migrations(context),
         balancer(context, balancer_round_count),
         tasks(context.runtime) {
     tasks.spawn(run_membership_monitor(context));
     tasks.spawn(witness.run_recording());
+    tasks.spawn(supervisor.run_rounds());
     tasks.spawn(run_primary_balancer(context));
     tasks.spawn(retire_lost_sets(context));
   }
@@ -59,6 +62,7 @@ struct ConfigServer::Components {
         reads(context, server),
         relay(runtime, server, log),
         witness(context, server, relay),
+        supervisor(context, server),
         commands(context, server, balancer_round_count) {
     register_lifecycle_handlers(context, server);
   }
@@ -71,7 +75,7 @@ struct ConfigServer::Components {
       log.append_first_change(make_initialization(context.catalog, options));
     }
     verifier.start_tasks();
-    primary_tasks.emplace(context, witness, balancer_round_count);
+    primary_tasks.emplace(context, witness, supervisor, balancer_round_count);
   }
 
   Options options;
@@ -84,6 +88,7 @@ struct ConfigServer::Components {
   ReadService reads;
   RouterRelay relay;
   CommitWitness witness;
+  MemberSupervisor supervisor;
   CommandService commands;
   std::optional<PrimaryTasks> primary_tasks;
 };

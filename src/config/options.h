@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 
 #include "base/bytes.h"
 #include "base/time.h"
@@ -32,6 +33,8 @@ struct BalancerOptions {
   std::uint64_t migration_bytes_per_second = 0;
   // Pause between checks of how the primaries are spread over hosts. Zero disables moving them.
   Duration primary_round_interval = 5s;
+  // Failure domains, separated by commas. A set's primary belongs in the first that has a member.
+  std::string primary_domains;
 };
 
 struct Options {
@@ -81,6 +84,9 @@ struct Options {
   Duration membership_poll_interval = 10s;
   // How often it logs what the shards have committed.
   Duration commit_evidence_interval = 2s;
+  // A spare replaces a member that has been absent for this long.
+  Duration dead_member_timeout = 5min;
+  std::uint32_t max_concurrent_replacements = 4;
 };
 
 }  // namespace waybill::config

@@ -10,17 +10,22 @@ namespace waybill::messages {
 // In place of its config service's identifier, marks a set that reset-shard has replaced.
 inline constexpr std::uint64_t retired_config_set_id = UINT64_MAX;
 
+inline ShardMember make_member_record(const replication::Member& member) {
+  ShardMember record;
+  record.set_name(member.name());
+  record.set_address(member.address());
+  record.set_failure_domain(member.failure_domain());
+  return record;
+}
+
 // Returns a record without an identifier.
 inline ShardRecord make_shard_record(const replication::ReplicaSet& replica_set) {
   ShardRecord shard;
   shard.set_name(replica_set.name());
   shard.set_set_id(replica_set.id());
   shard.set_membership_version(replica_set.version());
-  for (const replication::Member& member : replica_set.members()) {
-    ShardMember& added = *shard.add_members();
-    added.set_name(member.name());
-    added.set_address(member.address());
-  }
+  for (const replication::Member& member : replica_set.members())
+    *shard.add_members() = make_member_record(member);
   return shard;
 }
 
@@ -33,6 +38,7 @@ inline replication::ReplicaSet make_replica_set(const ShardRecord& shard) {
     replication::Member& added = *replica_set.add_members();
     added.set_name(member.name());
     added.set_address(member.address());
+    added.set_failure_domain(member.failure_domain());
   }
   return replica_set;
 }

@@ -3,7 +3,10 @@
 #include "messages/config_methods.h"
 #include "messages/router_relay_methods.h"
 #include "messages/shard_record.h"
+#include "messages/spare_methods.h"
 #include "node/cluster_problems.h"
+#include "node/settings.h"
+#include "node/spare_report.h"
 
 namespace waybill::node {
 namespace {
@@ -31,6 +34,20 @@ Task<Result<messages::ListShardsReply>> ClusterObserver::list_shards() {
   co_return reply;
 }
 
+Task<messages::ListSparesReply> ClusterObserver::list_spares(
+    const std::vector<MemberReport>& reports) {
+  for (const MemberReport& report : reports) {
+    if (report.set_name != config_set_name || !report.status.ok() ||
+        report.status->state() != "primary") {
+      continue;
+    }
+    auto reply = co_await client_.call(messages::spare_methods::list_spares, report.peer, {},
+                                       runtime_.get_deadline_after(status_timeout));
+    if (reply.ok()) co_return *std::move(reply);
+  }
+  co_return messages::ListSparesReply();
+}
+
 Task<std::string> ClusterObserver::describe_members() {
   const auto shards = co_await list_shards();
   std::vector<replication::ReplicaSet> replica_sets;
@@ -47,6 +64,8 @@ Task<std::string> ClusterObserver::describe_members() {
                                      runtime_.get_deadline_after(timeout));
   }
 
+  const messages::ListSparesReply spares = co_await list_spares(reports);
+
   document::Builder builder;
   builder.append_string("cluster_id", client_.get_identity().cluster_id);
   append_cluster_fields(builder, reports);
@@ -58,10 +77,15 @@ Task<std::string> ClusterObserver::describe_members() {
     builder.append_string("error", error);
     problems.insert(problems.begin(), {true, error});
   }
+  append_replacements(builder, spares, problems);
   append_problems(builder, problems);
   builder.begin_array("nodes");
   for (const MemberReport& report : reports) {
     append_member_fields(builder.begin_document(""), report);
+    builder.end_nested();
+  }
+  for (const messages::ShardMember& spare : spares.spares()) {
+    append_spare_fields(builder.begin_document(""), spare, "running");
     builder.end_nested();
   }
   co_return builder.end_nested().finish();

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "messages/config.pb.h"
+#include "messages/spares.pb.h"
 #include "node/member_report.h"
 #include "replication/replica_set_client.h"
 
@@ -18,10 +19,12 @@ class ClusterObserver {
   ClusterObserver(Runtime& runtime, rpc::Client& client, replication::ReplicaSet config_set);
 
   Task<Result<messages::ListShardsReply>> list_shards();
-  // Returns a BSON document whose `nodes` lists every config and shard member, and whose
+  // Returns a BSON document whose `nodes` lists every member and spare, and whose
   // `problems` says what is wrong with them. If the config service does not answer, it has an
   // `error` and lists the shards that were last known.
   Task<std::string> describe_members();
+  // Asks the config primary among `reports`. Returns an empty list if none answers.
+  Task<messages::ListSparesReply> list_spares(const std::vector<MemberReport>& reports);
   // Returns a BSON document whose `routers` are those that have lately polled a config member.
   Task<Result<std::string>> describe_routers();
 

@@ -14,8 +14,9 @@
 namespace waybill::node {
 namespace {
 
-Task<MemberReport> query_member(rpc::Client& client, std::string set_name, rpc::Peer peer,
-                                MonotonicTime deadline) {
+Task<MemberReport> query_member(rpc::Client& client, std::string set_name,
+                                replication::Member member, MonotonicTime deadline) {
+  rpc::Peer peer = replication::to_peer(member);
   const replication::Empty request;
   auto status = co_await client.call(replication::get_status_method, peer, request, deadline);
   if (status.ok() && (status->name() != peer.name || status->replica_set().name() != set_name)) {
@@ -24,6 +25,7 @@ Task<MemberReport> query_member(rpc::Client& client, std::string set_name, rpc::
                    status->name(), status->replica_set().name(), peer.name, set_name);
   }
   MemberReport report{std::move(set_name), std::move(peer), std::move(status)};
+  report.logged_domain = member.failure_domain();
   if (!report.status.ok()) co_return report;
   auto node = co_await client.call(messages::get_node_status_method, report.peer, {}, deadline);
   if (!node.ok()) co_return report;
@@ -52,6 +54,7 @@ bool adopt_newest_members(replication::ReplicaSet& replica_set,
 }  // namespace
 
 std::string MemberReport::get_failure_domain() const {
+  if (!status.ok() && !logged_domain.empty()) return logged_domain;
   return messages::get_failure_domain(node, peer.address);
 }
 
@@ -65,8 +68,7 @@ Task<std::vector<MemberReport>> query_members(Runtime& runtime, rpc::Client& cli
   std::vector<Task<MemberReport>> queries;
   for (const replication::ReplicaSet& replica_set : replica_sets) {
     for (const replication::Member& member : replica_set.members()) {
-      queries.push_back(
-          query_member(client, replica_set.name(), {member.name(), member.address()}, deadline));
+      queries.push_back(query_member(client, replica_set.name(), member, deadline));
     }
   }
   co_return co_await when_all(runtime, std::move(queries));
@@ -110,6 +112,8 @@ void append_member_fields(document::Builder& builder, const MemberReport& report
   }
   if (!report.status.ok()) {
     builder.append_string("error", report.status.error().message);
+    if (!report.logged_domain.empty())
+      builder.append_string("failure_domain", report.logged_domain);
     return;
   }
 

@@ -19,6 +19,8 @@ struct MemberReport {
   messages::NodeStatus node;
   // Likewise.
   std::string release;
+  // From the catalog, for a member that does not answer. May be empty.
+  std::string logged_domain;
 
   std::string get_failure_domain() const;
   // Only an operator's consent to a loss prevents the member's election.

@@ -59,6 +59,8 @@ Status Monitor::start() {
   const std::string labels = fmt::format(R"(node="{}",role="{}",replica_set="{}",version="{}")",
                                          settings.name, get_role_name(settings.role),
                                          make_identity(settings).set_name, get_product_version());
+  // A spare has had another role.
+  runtime_.get_metrics().remove_family("waybill_node_info");
   runtime_.get_metrics().get_gauge("waybill_node_info", "Always 1.", labels).set_value(1);
   if (settings.certificate_expiry) {
     runtime_.get_metrics()

@@ -8,8 +8,10 @@
 #include "node/clock_monitor.h"
 #include "node/cluster_follower.h"
 #include "node/monitor.h"
+#include "node/spare.h"
 #include "node/version.h"
 #include "replication/log/log_check.h"
+#include "replication/methods.h"
 #include "replication/replica.h"
 #include "router/router.h"
 #include "rpc/server_connection.h"
@@ -26,25 +28,63 @@ constexpr Duration config_announcement_wait = 2s;
 Result<std::unique_ptr<Node>> Node::create(Runtime& runtime, Settings settings,
                                            storage::EngineFactory engine_factory) {
   RETURN_IF_ERROR(validate_settings(settings));
-  std::unique_ptr<Node> node(new Node(runtime, std::move(settings)));
-  RETURN_IF_ERROR(node->settings_.role == Role::router
-                      ? node->start_router()
-                      : node->start_member(std::move(engine_factory)));
-  node->monitor_ = std::make_unique<Monitor>(runtime, *node, *node->client_);
-  RETURN_IF_ERROR(node->monitor_->start());
-  node->start_clock_monitor();
-  WAYBILL_LOG(runtime, info, "node_started", "role={} address={} version={}",
-              get_role_name(node->settings_.role), node->settings_.listen_address,
-              get_product_version());
+  std::unique_ptr<Node> node(new Node(runtime, std::move(settings), std::move(engine_factory)));
+  RETURN_IF_ERROR(node->start_role());
   return node;
 }
 
-Node::Node(Runtime& runtime, Settings settings)
+Node::Node(Runtime& runtime, Settings settings, storage::EngineFactory engine_factory)
     : runtime_(runtime),
       settings_(std::move(settings)),
-      identity_(make_identity(settings_)),
-      client_(std::make_unique<rpc::Client>(runtime, identity_)),
+      engine_factory_(std::move(engine_factory)),
       tasks_(runtime) {}
+
+Status Node::start_role() {
+  if (settings_.role == Role::spare) {
+    ASSIGN_OR_RETURN(const std::optional<messages::Assignment> assignment,
+                     read_assignment(runtime_.get_file_system(), settings_.data_directory));
+    if (assignment) adopt_assignment(*assignment, settings_);
+  }
+  identity_ = make_identity(settings_);
+  client_ = std::make_unique<rpc::Client>(runtime_, identity_);
+  RETURN_IF_ERROR(settings_.role == Role::router ? start_router() : start_server());
+  const bool is_member = settings_.role == Role::shard || settings_.role == Role::config;
+  if (is_member) RETURN_IF_ERROR(start_member());
+  monitor_ = std::make_unique<Monitor>(runtime_, *this, *client_);
+  RETURN_IF_ERROR(monitor_->start());
+  if (settings_.role == Role::spare) {
+    tasks_.spawn(run_spare());
+  } else {
+    start_clock_monitor();
+  }
+  if (is_member) {
+    tasks_.spawn(watch_retirement(runtime_, identity_, monitor_->get_observer().get_config_client(),
+                                  *replica_));
+  }
+  WAYBILL_LOG(runtime_, info, "node_started", "role={} address={} version={}",
+              get_role_name(settings_.role), settings_.listen_address, get_product_version());
+  return {};
+}
+
+Task<> Node::run_spare() {
+  co_await wait_for_assignment(runtime_, settings_, monitor_->get_observer().get_config_client(),
+                               is_registered_spare_);
+  // The handshakes state the node's set, so its connections cannot be kept.
+  server_->stop();
+  server_.reset();
+  monitor_.reset();
+  client_.reset();
+  const Status started = start_role();
+  if (!started.ok()) runtime_.stop_on_fatal_error(started.error().to_string());
+}
+
+Task<Result<replication::ReplicaSet>> Node::locate_config() {
+  if (settings_.role == Role::config && !replica_->get_status().primary_name().empty())
+    co_return replica_->get_replica_set();
+  auto members = monitor_->get_observer().get_config_client().find_live_members();
+  if (members) co_return *std::move(members);
+  co_return make_error(ErrorCode::unavailable, "{} reaches no config member", settings_.name);
+}
 
 Node::~Node() {
   if (server_) server_->stop();
@@ -59,20 +99,25 @@ Status Node::start_router() {
   return router_->start(settings_.listen_address);
 }
 
-Status Node::start_member(storage::EngineFactory engine_factory) {
-  // The port is claimed first, so that a second process of this member changes no file.
+// The port is claimed first, so that a second process of this member changes no file.
+Status Node::start_server() {
   server_ = std::make_unique<rpc::Server>(runtime_, identity_);
   if (settings_.role == Role::shard)
     server_->get_connection_group().configure_io_threads(settings_.io);
-  RETURN_IF_ERROR(server_->listen(settings_.listen_address));
+  server_->register_handler(messages::get_node_status_method,
+                            [this](auto&& /*request*/) { return describe_node(); });
+  server_->register_handler(replication::locate_config_method,
+                            [this](auto&& /*request*/) { return locate_config(); });
+  return server_->listen(settings_.listen_address);
+}
+
+Status Node::start_member() {
   ASSIGN_OR_RETURN(directory_cluster_, claim_data_directory(runtime_.get_file_system(),
                                                             settings_.data_directory, identity_));
   RETURN_IF_ERROR(adopt_cluster(identity_, directory_cluster_));
-  server_->register_handler(messages::get_node_status_method,
-                            [this](auto&& /*request*/) { return describe_node(); });
   ASSIGN_OR_RETURN(store_,
                    storage::Store::open(runtime_, settings_.data_directory + "/store",
-                                        std::move(engine_factory), settings_.storage,
+                                        std::move(engine_factory_), settings_.storage,
                                         replication::make_log_check(runtime_.get_file_system(),
                                                                     make_replication_options())));
   store_->set_version_source([this] { return directory_cluster_.version; });
@@ -138,8 +183,10 @@ void Node::start_clock_monitor() {
 
 replication::Options Node::make_replication_options() const {
   replication::Options options = settings_.replication;
-  options.initial_set =
-      settings_.role == Role::shard ? settings_.members : settings_.config_members;
+  options.initial_set = settings_.role == Role::shard || settings_.is_former_spare
+                            ? settings_.members
+                            : make_config_set(settings_);
+  options.initial_set.clear_seed_addresses();
   options.initial_set.set_name(identity_.set_name);
   options.is_initial_set_current = settings_.role == Role::config;
   if (settings_.role == Role::config) options.announcement_wait = config_announcement_wait;
@@ -172,6 +219,7 @@ Task<Result<messages::NodeStatus>> Node::describe_node() {
 bool Node::is_ready() const {
   if (is_stopping_) return false;
   if (router_) return router_->is_ready();
+  if (replica_ == nullptr) return is_registered_spare_;
   const replication::MemberStatus status = replica_->get_status();
   return replica_->is_serving() && !status.primary_name().empty() && !status.is_late() &&
          !status.is_behind();
@@ -181,6 +229,7 @@ Task<> Node::shut_down() {
   is_stopping_ = true;
   WAYBILL_LOG(runtime_, info, "node_stopping", "shutting down");
   if (router_) co_return co_await router_->shut_down();
+  if (replica_ == nullptr) co_return;
 
   // Flushing shortens the replay at the next start, and nothing depends on its success.
   (void)co_await run_with_deadline(runtime_, store_->flush(),

@@ -48,18 +48,23 @@ class Node {
   Task<> shut_down();
 
   const Settings& get_settings() const { return settings_; }
-  // A router that has reached the config service, or a primary or follower.
+  // A router or a spare that has reached the config service, or a primary or follower.
   bool is_ready() const;
 
-  // Each is null for a router.
+  // Each is null for a router, and for a spare until it has become a member.
   storage::Store* get_store() { return store_.get(); }
   replication::Replica* get_replica() { return replica_; }
 
  private:
-  Node(Runtime& runtime, Settings settings);
+  Node(Runtime& runtime, Settings settings, storage::EngineFactory engine_factory);
 
+  Status start_role();
   Status start_router();
-  Status start_member(storage::EngineFactory engine_factory);
+  Status start_server();
+  Status start_member();
+  // Starts the node again as a member once it has an assignment.
+  Task<> run_spare();
+  Task<Result<replication::ReplicaSet>> locate_config();
   Task<Result<replication::Registration>> read_registration(Duration timeout);
   void start_clock_monitor();
   replication::Options make_replication_options() const;
@@ -68,7 +73,8 @@ class Node {
 
   Runtime& runtime_;
   Settings settings_;
-  const rpc::Identity identity_;
+  storage::EngineFactory engine_factory_;
+  rpc::Identity identity_;
   DirectoryCluster directory_cluster_;
   std::unique_ptr<storage::Store> store_;
   std::unique_ptr<rpc::Client> client_;
@@ -81,6 +87,7 @@ class Node {
   std::unique_ptr<shard::ShardServer> shard_server_;
   std::unique_ptr<config::ConfigServer> config_server_;
   replication::Replica* replica_ = nullptr;
+  bool is_registered_spare_ = false;
   bool is_stopping_ = false;
   TaskGroup tasks_;
 };

@@ -113,6 +113,15 @@ std::vector<Setting> list_balancer_settings(config::BalancerOptions& options) {
   };
 }
 
+std::vector<Setting> list_replacement_settings(config::Options& options) {
+  return {
+      {"dead_member_timeout_ms", &options.dead_member_timeout,
+       "Absence after which a spare replaces a member", 1000},
+      {"max_concurrent_replacements", &options.max_concurrent_replacements,
+       "Most members that spares replace at once", 1},
+  };
+}
+
 std::vector<Setting> list_router_settings(router::Options& options) {
   return {
       {"request_timeout_ms", &options.request_timeout,
@@ -165,10 +174,12 @@ std::vector<Setting> list_identity_settings(Settings& settings) {
        "What 'waybill cluster init' has printed; routers and shard members require it"},
       {"listen", Setting::Address{&settings.listen_address},
        "host:port, or a port on loopback; other interfaces require credentials_directory"},
+      {"advertised_address", Setting::Address{&settings.advertised_address},
+       "host:port at which other nodes reach a spare; by default its listen address"},
       {"metrics_listen", Setting::Address{&settings.metrics_address},
        "The same for HTTP metrics, health checks and the status page; empty disables them"},
       {"config_members", &settings.config_members,
-       "The config service: name=host:port,name=host:port,..."},
+       "The config service's first three members, and then any spares: name=host:port,..."},
       {"shard", Setting::Name{&settings.set_name}, "A shard member's shard"},
       {"members", &settings.members,
        "The members of that shard at its first start: name=host:port,..."},
@@ -186,7 +197,7 @@ std::vector<Setting> list_tuning_settings(Settings& settings) {
   for (const std::vector<Setting>& group :
        {list_process_settings(settings), list_replication_settings(settings.replication),
         list_shard_settings(settings.shard), list_balancer_settings(settings.config.balancer),
-        list_router_settings(settings.router)}) {
+        list_replacement_settings(settings.config), list_router_settings(settings.router)}) {
     table.insert(table.end(), group.begin(), group.end());
   }
   return table;

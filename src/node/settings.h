@@ -17,7 +17,7 @@
 
 namespace waybill::node {
 
-enum class Role : std::uint8_t { router, shard, config };
+enum class Role : std::uint8_t { router, shard, config, spare };
 
 std::string_view get_role_name(Role role);
 
@@ -38,6 +38,8 @@ struct Settings {
   std::string failure_domain;
   // "host:port". A router serves clients there, and a member the internal protocol.
   std::string listen_address;
+  // Where other nodes reach a spare. Empty: listen_address.
+  std::string advertised_address;
   // Empty disables the HTTP port.
   std::string metrics_address;
   std::string data_directory;
@@ -46,7 +48,11 @@ struct Settings {
   // A shard member's set at its first start; the set's name is ignored. A member that is not listed
   // waits to be added.
   replication::ReplicaSet members;
+  // The first three are the config service at its first start. Clients only ask the others for its
+  // members.
   replication::ReplicaSet config_members;
+  // `role`, `set_name` and `members` are from the config service's assignment.
+  bool is_former_spare = false;
 
   // These apply to a real process only.
   std::string credentials_directory;
@@ -80,6 +86,7 @@ Status validate_name(std::string_view name);
 
 rpc::Identity make_identity(const Settings& settings);
 replication::ReplicaSet make_config_set(const Settings& settings);
+const std::string& get_advertised_address(const Settings& settings);
 std::string get_marker_path(const Settings& settings);
 
 }  // namespace waybill::node

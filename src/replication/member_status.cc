@@ -19,6 +19,7 @@ std::string describe_lost_disk(const Tally& tally) {
 }  // namespace
 
 const char* LocalMember::get_state_name() const {
+  if (consensus_.get_core().is_retired()) return "retired";
   if (context_.is_rebuilding) return "rebuilding";
   if (context_.damage && !consensus_.is_primary()) return "damaged";
   if (!context_.is_started || consensus_.get_core().is_recovering() ||
@@ -42,7 +43,7 @@ std::string LocalMember::describe_wait() const {
                        cause);
   }
   if (consensus_.is_primary()) return "a quorum to store the first entry of its term";
-  if (core.is_retired()) return "nothing, because reset-shard has retired it; stop it";
+  if (core.is_retired()) return "nothing, because it has been replaced and is retired; stop it";
   if (core.has_been_removed()) return "nothing, because it has been removed from its set; stop it";
   if (context_.awaits_registry && core.is_recovering()) {
     return (read_registry_ ? "the config service to list the members of its set, or trust-disk"
@@ -140,8 +141,14 @@ MemberStatus LocalMember::describe_status() {
   status.mutable_discarded_entry_paths()->Assign(discarded_paths.begin(), discarded_paths.end());
   status.set_is_trusted_by_operator(core.get_disk_state().is_trusted_by_operator);
   status.set_is_behind(!consensus_.is_primary() && lag_tracker_.is_behind());
-  if (const Primary* primary = core.find_primary_role())
+  if (const Primary* primary = core.find_primary_role()) {
     status.set_successor_name(primary->successor_name);
+    const MonotonicTime now = context_.runtime.get_monotonic_time();
+    for (const FollowerProgress& follower : primary->followers) {
+      if (follower.silent_since < now - context_.options.election_timeout)
+        status.add_silent_member_names(follower.name);
+    }
+  }
   status.set_first_index(log.get_term_index().get_base_index() + 1);
   status.set_last_index(log.get_last_index());
   status.set_last_time(to_underlying(log.get_last_position().time));

@@ -18,6 +18,10 @@ inline constexpr Duration membership_poll_duration = 5s;
 inline constexpr rpc::Method<Empty, Empty> trust_disk_method{102};
 // Calls Consensus::retire. A member of another set refuses it.
 inline constexpr rpc::Method<RetireRequest, Empty> retire_method{402};
+// Returns the config service's members. A spare serves it too. Fails unless one of them answers.
+inline constexpr rpc::Method<Empty, ReplicaSet> locate_config_method{404};
+// Calls Replica::force_members.
+inline constexpr rpc::Method<ReplicaSet, Empty> force_members_method{409};
 inline constexpr rpc::Method<HoldSnapshotRequest, Empty> hold_snapshot_method{105};
 inline constexpr rpc::Method<ScanSnapshotRequest, ScanSnapshotReply> scan_snapshot_method{
     106, WorkClass::maintenance, rpc::Cancellation::at_any_time};

@@ -4,6 +4,7 @@
 
 #include "replication/control/cluster_identity.h"
 #include "replication/control/leadership_transfer.h"
+#include "replication/control/removal_file.h"
 #include "replication/handlers.h"
 
 namespace waybill::replication {
@@ -244,6 +245,20 @@ Task<Status> Replica::trust_disk() {
   co_await consensus.wait_for_hard_state_sync();
   consensus.run_step([](Core& core) { core.trust_disk(); });
   co_return Status();
+}
+
+Task<Status> Replica::retire(const ReplicaSet& members) {
+  Consensus& consensus = member_->get_consensus();
+  if (!member_->get_context().is_started)
+    co_return consensus.make_refusal(ErrorCode::recovering, "is starting");
+  consensus.run_step([&](Core& core) {
+    core.retire();
+    core.learn_members(members);
+  });
+  WAYBILL_LOG(member_->get_context().runtime, warning, "member_retired",
+              "another member has replaced this one in {}; stop it and delete its data",
+              members.name());
+  co_return co_await write_retirement_file(member_->get_context());
 }
 
 Task<Status> Replica::join_cluster(ClusterVersion version, std::string cluster_uuid,

@@ -137,6 +137,11 @@ class Replica {
   // Ends the recovering state at the operator's risk: acknowledged writes may be lost. Changes
   // nothing while the set has a primary, and then fails if this member is still recovering.
   Task<Status> trust_disk();
+  // As trust_disk, but also makes `members` the set, which must list this member and two new ones.
+  // Fails while the set has a primary.
+  Task<Status> force_members(ReplicaSet members);
+  // Durably ends this member's part in its set, whose committed `members` do not list it.
+  Task<Status> retire(const ReplicaSet& members);
 
   // On the primary: commits that the set has at least `version` and, unless it is empty,
   // `cluster_uuid`. Fails with illegal_operation if the set has another UUID.

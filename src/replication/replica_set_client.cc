@@ -54,7 +54,9 @@ ReplicaSetClient::ReplicaSetClient(Runtime& runtime, rpc::Client& client, Replic
       client_(client),
       probes_(runtime, WorkClass::point) {
   replica_set_.set_id(replica_set.id());
+  *replica_set_.mutable_seed_addresses() = replica_set.seed_addresses();
   adopt_members(std::move(replica_set));
+  if (!replica_set_.seed_addresses().empty()) probes_.spawn(follow_seeds());
   // The first member usually wins the first election, and otherwise its refusal names the primary.
   // Guessing saves a connection to every other member.
   if (!members_.empty()) primary_ = members_.front();
@@ -506,12 +508,13 @@ Task<> ReplicaSetClient::poll_member(MemberPointer member) {
     const MonotonicTime end_time = start_time + membership_poll_duration;
     const Result<FindPrimaryReply> reply = co_await client_.call(find_primary_method, peer, request,
                                                                  end_time + options_.probe_timeout);
+    member->has_failed_poll = !reply.ok();
     if (reply.ok() && reply->replica_set().name() == replica_set_.name()) {
       const ReplicaSet& members = reply->replica_set();
       update_replica_set(members);
       if (!reply->primary_name().empty() &&
           (!known_members_ || members.id() != known_members_->id() ||
-           members.version() > known_members_->version())) {
+           members.version() >= known_members_->version())) {
         known_members_ = members;
       }
     }
@@ -548,6 +551,7 @@ void ReplicaSetClient::adopt_members(ReplicaSet replica_set) {
   }
   members_ = std::move(members);
   replica_set.set_id(replica_set_.id());
+  *replica_set.mutable_seed_addresses() = replica_set_.seed_addresses();
   replica_set_ = std::move(replica_set);
   if (primary_ && find_member(primary_->peer.name) != primary_) primary_.reset();
   if (!watchers_.empty()) start_probes();

@@ -164,6 +164,12 @@ class ReplicaSetClient {
   // Keeps one request open at each member from now on, which answers when the membership changes.
   // For a long-lived client of a set whose members no catalog lists.
   void follow_members();
+  // Requires follow_members. The last membership from a time when the set had a primary, unless no
+  // member answers now.
+  std::optional<ReplicaSet> find_live_members() const;
+  // Asks the seed_addresses for the members. That also happens in the background, at the start and
+  // while most members do not answer.
+  Task<> ask_seeds();
   // From now on, only the set with this identifier answers. No effect if it is zero.
   void expect_set_id(std::uint64_t set_id);
 
@@ -187,6 +193,7 @@ class ReplicaSetClient {
     rpc::Peer peer;
     bool is_probing = false;
     bool is_polling = false;
+    bool has_failed_poll = false;
     bool is_checking = false;
     // When a discovery request last failed, unless one has succeeded since.
     std::optional<MonotonicTime> unreachable_time;
@@ -237,6 +244,8 @@ class ReplicaSetClient {
   Task<Status> discover_primary(MonotonicTime deadline);
   Task<> probe_member(MemberPointer member);
   Task<> poll_member(MemberPointer member);
+  Task<> follow_seeds();
+  Task<> ask_seed(rpc::Peer seed, MonotonicTime deadline);
   void connect_next_follower();
   bool is_check_due(const MemberState& member, MonotonicTime now) const;
   void start_check(const MemberPointer& member);
@@ -274,6 +283,7 @@ class ReplicaSetClient {
   ReplicaSet replica_set_;
   std::vector<MemberPointer> members_;
   bool follows_members_ = false;
+  bool has_seed_answer_ = false;
   // See FindPrimaryRequest::known_members.
   std::optional<ReplicaSet> known_members_;
   std::array<MonotonicTime, request_kinds.size()> progress_times_{};

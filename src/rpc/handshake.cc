@@ -77,7 +77,9 @@ Result<AcceptedHello> check_hello(std::string_view body, const Identity& identit
                       identity.member_name, identity.cluster_id, hello.sender_name(),
                       hello.cluster_id());
   }
-  if (hello.target_name() != identity.member_name && hello.target_name() != identity.set_name) {
+  // An empty name stands for any node of the cluster.
+  if (!hello.target_name().empty() && hello.target_name() != identity.member_name &&
+      hello.target_name() != identity.set_name) {
     return make_error(ErrorCode::wrong_peer, "{} expected {}, but reached {}", hello.sender_name(),
                       hello.target_name(), identity.member_name);
   }

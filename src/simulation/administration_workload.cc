@@ -159,7 +159,7 @@ Task<> AdministrationWorkload::replace_member(Client& /*client*/, std::string /*
   const std::vector<Process*> members = cluster_.get_members(set_name);
   Process& removed = *random_.choose_element(members);
   if (removed.is_retired()) co_return;
-  const Process& added = cluster_.start_spare_member(set_name);
+  const Process& added = cluster_.start_successor(set_name);
   replication::ChangeMembersRequest request;
   request.mutable_added()->set_name(added.get_name());
   request.mutable_added()->set_address(added.get_address());

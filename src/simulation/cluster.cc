@@ -23,6 +23,8 @@ std::string make_address(const std::string& name) {
                      7000 + std::stoi(name.substr(prefix.size())));
 }
 
+std::string make_spare_name(int index) { return fmt::format("{}-{}", spare_set_name, index); }
+
 replication::ReplicaSet make_initial_set(const std::string& set_name) {
   replication::ReplicaSet replica_set;
   replica_set.set_name(set_name);
@@ -49,6 +51,8 @@ Cluster::Cluster(simulated_runtime::World& world, ClusterOptions options)
   for (int index = 0; index < options_.router_count; ++index) {
     start_process(node::Role::router, fmt::format("router-{}", index), "");
   }
+  for (int index = 0; index < options_.spare_count; ++index)
+    start_process(node::Role::spare, make_spare_name(index), "");
 }
 
 template <typename Request, typename Reply>
@@ -122,7 +126,7 @@ Task<Status> Cluster::finalize_upgrade(MonotonicTime deadline) {
   co_return {};
 }
 
-Process& Cluster::start_spare_member(const std::string& set_name) {
+Process& Cluster::start_successor(const std::string& set_name) {
   start_process(set_name == config_set_name ? node::Role::config : node::Role::shard,
                 fmt::format("{}-{}", set_name, get_members(set_name).size()), set_name);
   return processes_.back();
@@ -190,8 +194,13 @@ void Cluster::start_process(node::Role role, const std::string& name, const std:
   settings.listen_address = make_address(name);
   settings.data_directory = data_directory;
   settings.marker_directory = simulated_runtime::memory_backed_directory;
-  if (role != node::Role::router) settings.members = make_initial_set(set_name);
+  if (!set_name.empty()) settings.members = make_initial_set(set_name);
   settings.config_members = make_initial_set(config_set_name);
+  for (int index = 0; index < options_.spare_count; ++index) {
+    replication::Member& seed = *settings.config_members.add_members();
+    seed.set_name(make_spare_name(index));
+    seed.set_address(make_address(seed.name()));
+  }
   if (name == secure_router_name)
     settings.router.root_user = security::make_user(client_runtime_, "admin", "root");
   processes_.emplace_back(world_, std::move(settings)).start();

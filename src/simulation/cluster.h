@@ -18,6 +18,8 @@ inline const std::string client_host_name = "client";
 struct ClusterOptions {
   int shard_count = 2;
   int router_count = 2;
+  // Named "spare-0", ...
+  int spare_count = 0;
   // The tunables of every node. The cluster fills in names, addresses and directories.
   node::Settings settings;
   // With release_0_2, the cluster is one that has been upgraded but not finalized.
@@ -39,14 +41,14 @@ class Cluster {
   // Repeats finalize-upgrade until it succeeds or `deadline` has passed.
   Task<Status> finalize_upgrade(MonotonicTime deadline);
   // Starts an empty node that waits to be added to the set.
-  Process& start_spare_member(const std::string& set_name);
+  Process& start_successor(const std::string& set_name);
 
   // Starts a router that requires logins. get_router_addresses omits it.
   Process& start_secure_router();
 
   Process& get_process(const std::string& name);
   std::deque<Process>& get_processes() { return processes_; }
-  // Includes spare and retired members. The empty name selects the routers.
+  // Includes successors, former spares and retired members. The empty name selects the routers.
   std::vector<Process*> get_members(const std::string& set_name);
   // Returns the member that is primary in the highest term, or null.
   Process* find_primary(const std::string& set_name);

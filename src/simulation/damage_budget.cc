@@ -8,7 +8,9 @@
 namespace waybill::simulation {
 
 bool DamageBudget::reserve_member(Process& process) {
-  if (process.get_set_name().empty() || has_unfilled_peer(process)) return false;
+  if (process.get_set_name().empty() || process.get_set_name() == spare_set_name ||
+      has_unfilled_peer(process))
+    return false;
   return damaged_member_by_set_.try_emplace(process.get_set_name(), &process).first->second ==
          &process;
 }

@@ -186,7 +186,7 @@ void FaultInjector::accept_torn_tail(Process& process) {
 }
 
 void FaultInjector::check_cause_of_damage(Process& process) {
-  if (!process.is_running() || process.get_set_name().empty()) return;
+  if (!process.is_running_member()) return;
   const Error* damage = process.get_node().get_store()->find_damage();
   if (damage == nullptr || damage->message.find("checksum") == std::string::npos ||
       !corrupted_store_nodes_.insert(process.get_name()).second) {

@@ -24,7 +24,15 @@ void Process::start() {
   }
 }
 
+const std::string& Process::get_set_name() const {
+  if (settings_.role == node::Role::spare && node_ && node_->get_settings().is_former_spare)
+    set_name_ = node_->get_settings().set_name;
+  return set_name_;
+}
+
 void Process::kill() {
+  // A spare's set is known only while it runs.
+  get_set_name();
   if (runtime_) runtime_->crash();
   shutdown_task_.reset();
   trust_task_.reset();
@@ -74,7 +82,10 @@ void Process::restore_disk(const simulated_runtime::DiskImage& image) {
   get_host().disk.restore_image(data_directory, image);
 }
 
-replication::MemberStatus Process::get_status() const { return node_->get_replica()->get_status(); }
+replication::MemberStatus Process::get_status() const {
+  return node_->get_replica() == nullptr ? replication::MemberStatus()
+                                         : node_->get_replica()->get_status();
+}
 
 bool Process::can_read_store() const {
   return node_->get_store()->get_snapshot().compute_digest().ok();

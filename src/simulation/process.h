@@ -12,6 +12,7 @@ namespace waybill::simulation {
 
 inline const std::string data_directory = "/data";
 inline const std::string store_directory = "/data/store";
+inline const std::string spare_set_name = "spare";
 
 // One node on its own host, across restarts.
 class Process {
@@ -29,6 +30,8 @@ class Process {
   void lose_power();
   // Kills the node and makes start() do nothing from now on.
   void retire();
+  // The checkers no longer count it as a member of its set, which has replaced it.
+  void detach_from_set() { set_name_ = "replaced-" + get_set_name(); }
   // As SIGTERM: the node stops when it has handed over its work.
   void shut_down();
   // As `waybill cluster trust-disk`, without waiting. Requires a running member.
@@ -50,17 +53,18 @@ class Process {
   // Requires has_stopped().
   const std::optional<std::string>& get_fatal_error() const { return runtime_->get_fatal_error(); }
   bool is_retired() const { return is_retired_; }
+  bool is_running_member() const { return is_running() && node_->get_replica() != nullptr; }
   bool is_primary() const;
   // True for a running member that is neither recovering nor rebuilding.
   bool is_serving() const;
-  // Requires a running member.
+  // Requires is_running(). Empty unless it is a member.
   replication::MemberStatus get_status() const;
   // Reads every key, without the node noticing a failure. Requires a running member.
   bool can_read_store() const;
 
   const std::string& get_name() const { return settings_.name; }
-  // Empty for a router.
-  const std::string& get_set_name() const { return settings_.set_name; }
+  // Empty for a router. For a spare, spare_set_name until it has first become a member.
+  const std::string& get_set_name() const;
   const std::string& get_address() const { return settings_.listen_address; }
   simulated_runtime::Host& get_host() { return world_.get_host(get_name()); }
   // These require is_running().
@@ -70,10 +74,11 @@ class Process {
  private:
   Task<> run_shutdown();
   Task<> run_trust_disk();
-  bool is_running_member() const { return is_running() && !get_set_name().empty(); }
 
   simulated_runtime::World& world_;
   node::Settings settings_;
+  mutable std::string set_name_ =
+      settings_.role == node::Role::spare ? spare_set_name : settings_.set_name;
   std::optional<simulated_runtime::SimulatedRuntime> runtime_;
   std::unique_ptr<node::Node> node_;
   std::optional<TaskGroup> shutdown_task_;

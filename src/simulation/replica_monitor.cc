@@ -29,7 +29,7 @@ Task<> ReplicaMonitor::sample_periodically() {
 }
 
 void ReplicaMonitor::sample_member(Process& member) {
-  if (member.get_set_name().empty() || !member.is_running()) return;
+  if (!member.is_running_member()) return;
   // The members of an emptied set start a new history.
   const auto loss = recorder_.get_lost_sets().find(member.get_set_name());
   if (loss != recorder_.get_lost_sets().end() && loss->second == SetLoss::emptied) return;

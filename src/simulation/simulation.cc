@@ -27,13 +27,21 @@ std::vector<std::string> draw_collections(ParameterSource& source) {
 }
 
 // Closed-loop clients and operators under many overlapping faults, with random settings.
+// Ordinary faults then outlast the timeout, and also hit each step of a replacement.
+ClusterOptions add_spares(ClusterOptions options, ParameterSource& source) {
+  if (!source.draw_switch("spares", 0.15)) return options;
+  source.draw_value("spare_count", options.spare_count, {1, 3, 6});
+  DRAW_PARAMETER(source, options.settings, config.dead_member_timeout, 100ms, 500ms, 1s);
+  return options;
+}
+
 class FaultSimulation {
  public:
   FaultSimulation(simulated_runtime::World& world, ParameterSource& source)
       : world_(world),
         collections_(draw_collections(source)),
         recorder_(world_, source.draw_switch("single_wrong_clock", 0.5)),
-        cluster_(world_, draw_cluster_options(source)),
+        cluster_(world_, add_spares(draw_cluster_options(source), source)),
         monitor_(cluster_, recorder_),
         data_workload_(cluster_, recorder_, source, collections_),
         index_workload_(cluster_, recorder_, source),

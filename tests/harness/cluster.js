@@ -10,7 +10,7 @@ import { killProcesses, runProcess, waitUntil, waybillBinary } from './process.j
 /**
  * @typedef {object} NodeStatus One element of `nodes` in `waybill cluster status --json`.
  * @property {string} name
- * @property {'router' | 'shard' | 'config'} role
+ * @property {'router' | 'shard' | 'config' | 'spare'} role
  * @property {string} [shard]
  * @property {string} state
  * @property {number} pid

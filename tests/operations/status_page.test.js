@@ -1,6 +1,7 @@
 // The status page in Chromium. WAYBILL_TEST_SHARDS and WAYBILL_TEST_RANGES set the cluster's size,
 // and WAYBILL_SCREENSHOT names a file for a screenshot.
 import assert from 'node:assert/strict';
+import { randomBytes } from 'node:crypto';
 import { test } from 'node:test';
 import { chromium } from 'playwright-core';
 import { startCluster } from '../harness/cluster.js';
@@ -142,5 +143,29 @@ test('the status page leads with a dead shard, and marks the figures of a hung r
   await page.locator('[data-source]:not(.stale)').first().waitFor({ state: 'detached' });
   cluster.resumeNode(router);
   await page.locator('.stale').first().waitFor({ state: 'detached' });
+  assert.deepEqual(problems, []);
+});
+
+test('the status page shows spares and a running replacement', async (context) => {
+  // The limit keeps the spare copying, since the log is too short to fill it.
+  const settings = {
+    dead_member_timeout_ms: 1000,
+    log_window_bytes: '256KiB',
+    max_replay_bytes: '1MiB',
+    maintenance_bytes_per_second: '512KiB',
+  };
+  const extraArguments = ['--spares', '2'];
+  const cluster = await startCluster({ shards: 1, routers: 1, settings, extraArguments });
+  context.after(() => cluster.destroy());
+  const parcels = (await cluster.connect()).db('test').collection('parcels');
+  for (let count = 0; count < 60; count++) await parcels.insertOne({ label: randomBytes(100_000) });
+  const router = await cluster.getRouter(0);
+  const { page, problems } = await openPage(context, `http://127.0.0.1:${router.metrics_port}/`);
+  const waitForText = (selector, text) => page.locator(selector).getByText(text).first().waitFor();
+  await waitForText('#failure-domains', 'spare-0, spare-1');
+  await waitForText('#member-count', '6 of 6');
+  await cluster.killNodes((await cluster.getMembers('shard0'))[2]);
+  await waitForText('#replacements', 'shard0-2');
+  await waitForText('#replica-sets', /^spare-0: /);
   assert.deepEqual(problems, []);
 });

@@ -29,6 +29,11 @@ CatalogChange record_membership(const Catalog& catalog, const ShardRecord& previ
   ShardRecord shard = messages::make_shard_record(replica_set);
   shard.set_id(previous.id());
   shard.set_is_draining(previous.is_draining());
+  for (messages::ShardMember& member : *shard.mutable_members()) {
+    const auto known =
+        std::ranges::find(previous.members(), member.name(), &messages::ShardMember::name);
+    member.set_failure_domain(known == previous.members().end() ? "" : known->failure_domain());
+  }
   CatalogChange change;
   put_shard(catalog, std::move(shard), change);
   return change;

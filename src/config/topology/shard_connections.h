@@ -114,6 +114,16 @@ class ShardConnections {
     return found != failing_call_counts_.end() && found->second > 0;
   }
 
+  // `peer` and `request` must outlive the task.
+  template <typename Request, typename Reply>
+  Task<Result<Reply>> call_member(const rpc::Peer& peer, rpc::Method<Request, Reply> method,
+                                  const std::type_identity_t<Request>& request,
+                                  Duration member_wait = {}) {
+    co_return co_await client_.call(
+        method, peer, request,
+        runtime_.get_deadline_after(options_.shard_call_timeout + member_wait));
+  }
+
   // `peer` must outlive the task.
   Task<Result<replication::MemberStatus>> get_member_status(const rpc::Peer& peer);
 

@@ -4,6 +4,7 @@
 /**
  * @typedef {object} Member
  * @property {string} name
+ * @property {string} role
  * @property {string} [shard]
  * @property {string} state
  * @property {string} [address]
@@ -15,6 +16,7 @@
  * @typedef {{id: number, name: string, is_draining: boolean, operations_per_second?: number, document_bytes?: number}} Shard
  * @typedef {{min: string, operations_per_second: number, is_moving: boolean, range_counts: Record<string, number>}} Column
  * @typedef {{collection: string, min: string, max: string, donor_id: number, recipient_id: number, reason: string}} Migration
+ * @typedef {{set: string, dead_member: string, spare: string}} Replacement
  * @typedef {{severity: string, message: string}} Problem
  * @typedef {{name: string} & Record<(typeof historyColumns)[number], number[]>} ShardHistory
  * @typedef {object} Placement
@@ -216,12 +218,41 @@ function createReplicaSetRow(name, members) {
   );
 }
 
+/** @param {Member[]} nodes */
+function formatServingCount(nodes) {
+  const members = nodes.filter(({ role }) => role !== 'spare');
+  const serving = members.filter(({ state }) => state === 'primary' || state === 'follower');
+  return `${serving.length} of ${members.length}`;
+}
+
+/** @param {Member[]} nodes */
+function renderFailureDomains(nodes) {
+  const getDomain = (/** @type {Member} */ node) =>
+    node.failure_domain ?? node.address?.replace(/:\d+$/, '') ?? '';
+  getElement('failure-domains').replaceChildren(
+    ...[...new Set(nodes.map(getDomain))].sort().map((domain) => {
+      const placed = nodes.filter((node) => getDomain(node) === domain);
+      const spares = placed.filter(({ role }) => role === 'spare');
+      return createRow(
+        domain,
+        formatServingCount(placed),
+        formatNumber(placed.filter(({ state }) => state === 'primary').length),
+        spares.map(({ name }) => name).join(', '),
+      );
+    }),
+  );
+}
+
 async function refreshMembers() {
-  /** @type {{cluster_id: string, problems: Problem[], nodes: Member[]}} */
-  const { cluster_id, problems, nodes } = await (await fetchResource('status.json')).json();
-  const serving = nodes.filter(({ state }) => state === 'primary' || state === 'follower');
-  getElement('cluster-id').textContent = cluster_id;
-  getElement('member-count').textContent = `${serving.length} of ${nodes.length}`;
+  /** @type {{cluster_id: string, problems: Problem[], nodes: Member[], replacements: Replacement[]}} */
+  const status = await (await fetchResource('status.json')).json();
+  const nodes = status.nodes.filter(({ role }) => role !== 'spare');
+  getElement('cluster-id').textContent = status.cluster_id;
+  getElement('member-count').textContent = formatServingCount(nodes);
+  renderFailureDomains(status.nodes);
+  getElement('replacements').replaceChildren(
+    ...status.replacements.map(({ set, dead_member, spare }) => createRow(set, dead_member, spare)),
+  );
   const getSetName = (/** @type {Member} */ member) => member.shard ?? 'config';
   getElement('replica-sets').replaceChildren(
     ...[...new Set(nodes.map(getSetName))].map((name) =>
@@ -231,7 +262,7 @@ async function refreshMembers() {
       ),
     ),
   );
-  return problems;
+  return status.problems;
 }
 
 /**

@@ -44,7 +44,7 @@ TEST_F(ChangeHistoryScenario, MemberThatTheReaderDoesNotKnowMayHoldTheChanges) {
   transfer_leadership(cluster_.get_process("shard0-0"));
   replication::ReplicaSetClient stale_set(cluster_.get_client_runtime(), cluster_.get_rpc_client(),
                                           cluster_.get_set_client("shard0").get_replica_set());
-  Process& added = cluster_.start_spare_member("shard0");
+  Process& added = cluster_.start_successor("shard0");
   replication::ChangeMembersRequest request;
   request.mutable_added()->set_name(added.get_name());
   request.mutable_added()->set_address(added.get_address());
@@ -66,7 +66,7 @@ TEST_F(ChangeHistoryScenario, MemberWhoseAdditionIsUncommittedMayHoldTheChanges)
   write_large_document();
   replication::ReplicaSetClient& set = cluster_.get_set_client("shard0");
   ASSERT_EQ(fetch_changes(set, 1).error().code, ErrorCode::change_stream_history_lost);
-  Process& added = cluster_.start_spare_member("shard0");
+  Process& added = cluster_.start_successor("shard0");
   replication::ChangeMembersRequest request;
   request.mutable_added()->set_name(added.get_name());
   request.mutable_added()->set_address(added.get_address());

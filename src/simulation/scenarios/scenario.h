@@ -42,7 +42,8 @@ class Scenario : public testing::Test {
   static constexpr RetryPolicy single_attempt = {.max_attempt_count = 1, .max_time = 2s};
 
   explicit Scenario(const std::function<void(node::Settings&)>& adjust_settings = {},
-                    ClusterVersion initial_cluster_version = newest_cluster_version);
+                    ClusterVersion initial_cluster_version = newest_cluster_version,
+                    int spare_count = 0);
   void SetUp() override;
   void TearDown() override;
 

@@ -11,9 +11,10 @@ namespace waybill::simulation {
 namespace {
 
 ClusterOptions make_options(const std::function<void(node::Settings&)>& adjust_settings,
-                            ClusterVersion initial_cluster_version) {
+                            ClusterVersion initial_cluster_version, int spare_count) {
   ClusterOptions options = {.shard_count = 3,
                             .router_count = 3,
+                            .spare_count = spare_count,
                             .settings = make_base_settings(),
                             .initial_cluster_version = initial_cluster_version};
   options.settings.config.balancer.is_initially_enabled = false;
@@ -26,8 +27,8 @@ std::string format_bound(Key key) { return fmt::format("{{'_id': {}}}", key); }
 }  // namespace
 
 Scenario::Scenario(const std::function<void(node::Settings&)>& adjust_settings,
-                   ClusterVersion initial_cluster_version)
-    : cluster_(world_, make_options(adjust_settings, initial_cluster_version)) {}
+                   ClusterVersion initial_cluster_version, int spare_count)
+    : cluster_(world_, make_options(adjust_settings, initial_cluster_version, spare_count)) {}
 
 void Scenario::SetUp() {
   ASSERT_TRUE(

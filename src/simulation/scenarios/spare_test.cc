@@ -1,0 +1,219 @@
+// Spares replace dead members, with a fault at each step.
+
+#include "messages/spare_methods.h"
+#include "replication/membership.h"
+#include "simulation/scenarios/scenario.h"
+
+namespace waybill::simulation {
+namespace {
+
+namespace spare_methods = messages::spare_methods;
+using testing::IsEmpty;
+
+constexpr int spare_count = 6;
+
+class SpareScenario : public Scenario {
+ protected:
+  SpareScenario()
+      : Scenario([](node::Settings& settings) { settings.config.dead_member_timeout = 3s; },
+                 newest_cluster_version, spare_count) {}
+
+  // Returns no members if the set has no primary.
+  replication::ReplicaSet get_members(const std::string& set_name) {
+    const Process* primary = cluster_.find_primary(set_name);
+    return primary == nullptr ? replication::ReplicaSet() : primary->get_status().replica_set();
+  }
+
+  messages::ListSparesReply list_spares() {
+    wait_for_primary("config");
+    cluster_.get_set_client("config").update_replica_set(get_members("config"));
+    return send_request(spare_methods::list_spares, {}, "config").value();
+  }
+
+  void wait_for_replacement(const Process& dead) {
+    wait_until(dead.get_name() + " is replaced", [&] {
+      const replication::ReplicaSet members = get_members(dead.get_set_name());
+      return replication::is_removed(members, dead.get_name()) && members.members_size() == 3;
+    });
+    world_.run_for(3s);
+  }
+
+  // Runs until the set has four members, of which the last is a voter if `is_promoted`.
+  Process& wait_for_fourth_member(const std::string& set_name, bool is_promoted) {
+    wait_until(set_name + " has four members", [&] {
+      const replication::ReplicaSet members = get_members(set_name);
+      return members.members_size() == 4 && members.members(3).is_learner() != is_promoted;
+    });
+    return cluster_.get_process(get_members(set_name).members(3).name());
+  }
+
+  static void restart_process(Process& process) {
+    process.kill();
+    process.start();
+  }
+};
+
+TEST_F(SpareScenario, ReplacesEveryMemberOfAShardAndOfTheConfigService) {
+  std::vector<Process*> founders = cluster_.get_members("shard0");
+  std::ranges::copy(cluster_.get_members("config"), std::back_inserter(founders));
+  std::vector<Operation> writes;
+  for (Process* founder : founders) {
+    founder->lose_power();
+    founder->wipe_disk();
+    writes.push_back(save_event(0, moved_key));
+    wait_for_replacement(*founder);
+  }
+  EXPECT_THAT(list_spares().replacements(), IsEmpty());
+  // The founders return too, with empty disks, and form sets of their own.
+  for (Process& process : cluster_.get_processes()) process.lose_power();
+  recorder_.permit_error(ErrorCode::shard_not_found, Duration::max());
+  for (Process* founder : founders) founder->detach_from_set();
+  for (Process& process : cluster_.get_processes()) process.start();
+  for (Process* founder : founders) {
+    wait_until(founder->get_name() + " is retired",
+               [&] { return founder->get_status().state() == "retired"; });
+  }
+  for (const Operation& write : writes) EXPECT_EQ(count_applications(write), 1);
+}
+
+TEST_F(SpareScenario, MemberThatEitherPrimaryReachesStays) {
+  const std::vector<Process*> followers = get_followers("shard0");
+  isolate_from_set(*followers[0]);
+  for (const Process* member : cluster_.get_members("config"))
+    disconnect_hosts(member->get_name(), get_followers("shard1")[0]->get_name());
+  world_.run_for(20s);
+  EXPECT_EQ(list_spares().spares_size(), spare_count);
+}
+
+TEST_F(SpareScenario, OutageOfAThirdOfTheHostsUsesNoSpare) {
+  std::vector<Process*> zone;
+  for (const std::string& set_name : cluster_.get_set_names())
+    zone.push_back(cluster_.get_members(set_name)[0]);
+  for (Process* member : zone) member->lose_power();
+  world_.run_for(30s);
+  EXPECT_EQ(list_spares().spares_size(), spare_count);
+  // The last to return get the whole timeout again.
+  for (Process* member : zone) {
+    member->start();
+    world_.run_for(500ms);
+  }
+  world_.run_for(10s);
+  EXPECT_EQ(list_spares().spares_size(), spare_count);
+}
+
+TEST_F(SpareScenario, SetWithoutAPrimaryIsLeftAlone) {
+  for (Process* follower : get_followers("shard0")) follower->kill();
+  world_.run_for(20s);
+  EXPECT_EQ(list_spares().spares_size(), spare_count);
+}
+
+TEST_F(SpareScenario, DeadLearnerIsGivenUpForAnotherSpare) {
+  Process& dead = *get_followers("shard0")[0];
+  dead.kill();
+  Process& first_spare = wait_for_fourth_member("shard0", false);
+  first_spare.kill();
+  wait_for_replacement(dead);
+  EXPECT_FALSE(replication::is_voter(get_members("shard0"), first_spare.get_name()));
+  for (Process* late : {&dead, &first_spare}) {
+    late->start();
+    wait_until("it is retired", [&] { return late->get_status().state() == "retired"; });
+  }
+  // Without its data, it is a spare again.
+  first_spare.wipe_disk();
+  first_spare.start();
+  world_.run_for(2s);
+  EXPECT_EQ(list_spares().spares_size(), spare_count - 1);
+}
+
+TEST_F(SpareScenario, FormerSpareThatLosesItsDiskResumesItsRole) {
+  for (const char* set_name : {"shard0", "config"}) {
+    Process& dead = *get_followers(set_name)[0];
+    dead.kill();
+    Process& spare = wait_for_fourth_member(set_name, false);
+    wait_for_replacement(dead);
+    spare.lose_power();
+    spare.wipe_disk();
+    spare.start();
+    wait_until("the spare serves", [&] { return spare.is_serving(); });
+    EXPECT_EQ(spare.get_status().replica_set().name(), set_name);
+  }
+}
+
+enum class Step : std::uint8_t { logged, learner, voter };
+enum class Fault : std::uint8_t {
+  config_failover,
+  set_failover,
+  spare_reboot,
+  spare_death,
+  member_return,
+  power_cut,
+};
+
+class SpareFaultScenario
+    : public SpareScenario,
+      public testing::WithParamInterface<std::tuple<std::string, Step, Fault>> {};
+
+TEST_P(SpareFaultScenario, ReplacementFinishes) {
+  const auto [set_name, step, fault] = GetParam();
+  const Operation write = save_event(0, moved_key);
+  Process& dead = wait_for_primary(set_name);
+  dead.lose_power();
+  Process& spare = cluster_.get_process("spare-0");
+  if (step == Step::logged) {
+    const auto has_assignment = [](const Message& message) {
+      messages::Assignment assignment;
+      return assignment.ParseFromString(message.body) && assignment.has_replica_set();
+    };
+    wait_for_match(intercept_messages({.method_id = spare_methods::poll_assignment.id,
+                                       .direction = MessageDirection::reply,
+                                       .predicate = has_assignment},
+                                      MessageAction::drop, 1));
+  } else {
+    ASSERT_EQ(&wait_for_fourth_member(set_name, step == Step::voter), &spare);
+  }
+  switch (fault) {
+    case Fault::config_failover:
+      restart_process(wait_for_primary("config"));
+      break;
+    case Fault::set_failover:
+      restart_process(wait_for_primary(set_name));
+      break;
+    case Fault::spare_reboot:
+      spare.lose_power();
+      spare.start();
+      break;
+    case Fault::spare_death:
+      spare.kill();
+      break;
+    case Fault::member_return:
+      dead.start();
+      break;
+    case Fault::power_cut:
+      // After a reboot, an election needs every voter.
+      for (Process& process : cluster_.get_processes()) process.lose_power();
+      for (Process& process : cluster_.get_processes()) process.start();
+      break;
+  }
+  wait_for_replacement(dead);
+  wait_until("three members serve", [&] {
+    const replication::ReplicaSet members = get_members(set_name);
+    return members.members_size() == 3 && std::ranges::all_of(members.members(), [&](auto& member) {
+             return cluster_.get_process(member.name()).is_serving();
+           });
+  });
+  world_.run_for(3s);
+  EXPECT_THAT(list_spares().replacements(), IsEmpty());
+  EXPECT_EQ(list_spares().spares_size(), spare_count - (fault == Fault::spare_death ? 2 : 1));
+  EXPECT_EQ(count_applications(write), 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Steps, SpareFaultScenario,
+                         testing::Combine(testing::Values("shard0", "config"),
+                                          testing::Values(Step::logged, Step::learner, Step::voter),
+                                          testing::Values(Fault::config_failover,
+                                                          Fault::set_failover, Fault::spare_reboot,
+                                                          Fault::spare_death, Fault::member_return,
+                                                          Fault::power_cut)));
+
+}  // namespace
+}  // namespace waybill::simulation
