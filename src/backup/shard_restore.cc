@@ -251,7 +251,7 @@ Task<Status> restore_shard(ClusterAccess cluster, const std::string& directory,
                       co_await list_lost_ranges(runtime, shard));
   if (remaining.collections().empty()) co_return Status();
   co_return make_error(
-      messages::range_lost_code,
+      ErrorCode::range_lost,
       "{0} still refuses requests for these lost ranges:\n{1}Restore them, or give "
       "them up with 'waybill cluster accept-loss {0} --ranges'",
       shard_name, describe_lost_ranges(remaining));

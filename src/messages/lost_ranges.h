@@ -21,8 +21,6 @@ inline constexpr rpc::Method<FinishLoadRequest, Acknowledgement> finish_load{443
 
 }  // namespace shard_methods
 
-inline constexpr ErrorCode range_lost_code{9'001'440};
-
 // Returns the keys that a load without BeginLoadRequest.replaces_outdated fills.
 inline std::vector<document::KeyInterval> get_load_intervals(const LostRanges& ranges) {
   return document::subtract_interval_sets(decode_interval_set(ranges.intervals()),
@@ -31,7 +29,7 @@ inline std::vector<document::KeyInterval> get_load_intervals(const LostRanges& r
 
 // The refusal of a request that touches a lost range. Drivers do not retry its code.
 inline Error make_lost_range_error(std::string_view shard_name, std::string_view collection_name) {
-  return make_error(range_lost_code,
+  return make_error(ErrorCode::range_lost,
                     "{0} has lost documents of {1}. Load them with 'waybill restore --shard {0}', "
                     "or give them up with 'waybill cluster accept-loss {0} --ranges'",
                     shard_name, collection_name);

@@ -263,8 +263,7 @@ Task<> LossSimulation::write_key(Key key) {
   const std::int64_t error_code = result.get_integer("writeErrors.0.code");
   if (error_code == 0 && result.get_integer("writeConcernError.code") == 0) {
     versions = {version};
-  } else if (error_code == to_underlying(messages::range_lost_code) &&
-             !result.has_unknown_attempt) {
+  } else if (error_code == to_underlying(ErrorCode::range_lost) && !result.has_unknown_attempt) {
     versions = {former};
   }
 }

@@ -1,4 +1,5 @@
 #include <map>
+#include <set>
 
 #include "messages/collection_metadata.h"
 #include "query/arithmetic.h"
@@ -34,9 +35,11 @@ std::string describe_collection(const Services& services,
       .finish();
 }
 
-// Returns the summed sizes of each database's collections.
+// Returns the summed sizes of each database's collections. A collection with lost ranges has no
+// size: it adds its database to `incomplete_names`, or fails the call if that is null.
 Task<Result<std::map<std::string, ShardSizes>>> measure_databases(
-    Context& context, const messages::ListCollectionsReply& catalog, bool is_name_only) {
+    Context& context, const messages::ListCollectionsReply& catalog, bool is_name_only,
+    std::set<std::string>* incomplete_names = nullptr) {
   std::map<std::string, ShardSizes> databases;
   for (const messages::CollectionSummary& collection : catalog.collections()) {
     const std::string& name = collection.metadata().name();
@@ -45,21 +48,26 @@ Task<Result<std::map<std::string, ShardSizes>>> measure_databases(
       continue;
     ShardSizes& database = databases[std::string(messages::get_database_part(name))];
     if (is_name_only) continue;
-    CO_ASSIGN_OR_RETURN(const ShardSizes sizes,
-                        co_await measure_collection(context, name, /*includes_indexes=*/true));
-    for (const auto& [shard, size] : sizes) database[shard] += size;
+    const Result<ShardSizes> sizes =
+        co_await measure_collection(context, name, /*includes_indexes=*/true);
+    if (!sizes.ok() && sizes.error().code == ErrorCode::range_lost && incomplete_names != nullptr) {
+      incomplete_names->emplace(messages::get_database_part(name));
+      continue;
+    }
+    CO_RETURN_IF_ERROR(sizes);
+    for (const auto& [shard, size] : *sizes) database[shard] += size;
   }
   co_return databases;
 }
 
 std::string describe_database(const Services& services, std::string_view name,
-                              const ShardSizes& sizes, bool is_name_only) {
+                              const ShardSizes& sizes, bool is_name_only, bool is_complete) {
   document::Builder builder;
   builder.append_string("name", name);
   if (is_name_only) return builder.finish();
   const DataSize total = sum_sizes(sizes);
   builder.append_int64("sizeOnDisk", total.bytes + total.sum_index_bytes())
-      .append_boolean("empty", total.count == 0)
+      .append_boolean("empty", is_complete && total.count == 0)
       .begin_document("shards");
   for (const auto& [shard, size] : sizes)
     builder.append_int64(services.shards.get_shard_name(shard),
@@ -167,12 +175,14 @@ Task<Status> run_list_databases(Context& context) {
   arguments.get_boolean("authorizedDatabases");
   CO_RETURN_IF_ERROR(arguments.finish());
   CO_ASSIGN_OR_RETURN(const auto catalog, co_await list_collections(context, ""));
-  CO_ASSIGN_OR_RETURN(const auto databases,
-                      co_await measure_databases(context, catalog, is_name_only));
+  std::set<std::string> incomplete_names;
+  CO_ASSIGN_OR_RETURN(const auto databases, co_await measure_databases(
+                                                context, catalog, is_name_only, &incomplete_names));
   std::vector<std::string> documents;
   documents.reserve(databases.size());
   for (const auto& [name, sizes] : databases) {
-    documents.push_back(describe_database(context.services, name, sizes, is_name_only));
+    documents.push_back(describe_database(context.services, name, sizes, is_name_only,
+                                          !incomplete_names.contains(name)));
   }
   CO_ASSIGN_OR_RETURN(documents, co_await filter_documents(context, std::string(filter.bytes()),
                                                            std::move(documents)));

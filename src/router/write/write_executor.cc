@@ -83,7 +83,7 @@ bool may_have_been_applied(const WriteStatement& statement) {
 // If a full disk or a lost range ended a command after some of its statements were applied, makes
 // `error` the result of the others. Requires a command that no other router can have sent.
 bool fail_pending_statements(WriteCommand& command, const Error& error) {
-  if ((error.code != ErrorCode::out_of_disk_space && error.code != messages::range_lost_code) ||
+  if ((error.code != ErrorCode::out_of_disk_space && error.code != ErrorCode::range_lost) ||
       error.outcome_unknown ||
       std::ranges::any_of(command.statements, &WriteStatement::is_in_doubt) ||
       std::ranges::none_of(command.statements, may_have_been_applied)) {

@@ -74,12 +74,11 @@ TEST_F(LostRangesTest, RefusesRequestsUntilTheLoadHasFinished) {
   ASSERT_TRUE(begin_load(identity).ok());
   ASSERT_EQ(load_documents(identity, 0, 10).value(), 0);
   restart_shard(0);
-  EXPECT_EQ(read_counter(0, 1).error().code, messages::range_lost_code);
-  EXPECT_EQ(send_write(0, make_write(make_increment(1))).error().code, messages::range_lost_code);
+  EXPECT_EQ(read_counter(0, 1).error().code, ErrorCode::range_lost);
+  EXPECT_EQ(send_write(0, make_write(make_increment(1))).error().code, ErrorCode::range_lost);
   messages::CollectionSizeRequest size;
   *size.mutable_header() = make_header();
-  EXPECT_EQ(call_shard(0, methods::get_collection_size, size).error().code,
-            messages::range_lost_code);
+  EXPECT_EQ(call_shard(0, methods::get_collection_size, size).error().code, ErrorCode::range_lost);
   EXPECT_EQ(prepare_move(0, {}), messages::OperationProgress::STATE_FAILED);
   finish_move(false);
 

@@ -62,7 +62,7 @@ Task<Status> Recipient::run_migration(MigrationDescription migration) {
   // Config aborts on this answer, and needs its code to tell that another attempt is pointless.
   const ErrorCode code = status.error().code;
   if (code == ErrorCode::exceeded_memory_limit || code == ErrorCode::out_of_disk_space ||
-      code == messages::range_lost_code) {
+      code == ErrorCode::range_lost) {
     co_return status;
   }
   resolver_.propose_abort(migration.id(), reason);
