@@ -8,6 +8,8 @@
 namespace waybill::rpc {
 namespace {
 
+constexpr std::uint16_t release_0_3_protocol_version = 4;
+
 Result<std::uint16_t> negotiate_version(const Hello& hello, const Identity& identity) {
   const std::uint32_t newest = std::max(hello.oldest_version(), hello.newest_version());
   const std::uint32_t version = std::min<std::uint32_t>(newest, identity.versions.newest);
@@ -56,7 +58,10 @@ Status check_cluster(const Hello& hello, const Identity& identity) {
 
 Hello make_hello(const Identity& sender, const Peer& target) {
   Hello hello;
-  hello.set_oldest_version(sender.versions.oldest);
+  // Release 0.2.0 knows no cluster version, and so must refuse the connection for this reason.
+  const std::uint16_t min_version =
+      sender.cluster->version >= ClusterVersion::release_0_3 ? release_0_3_protocol_version : 0;
+  hello.set_oldest_version(std::clamp(min_version, sender.versions.oldest, sender.versions.newest));
   hello.set_newest_version(sender.versions.newest);
   hello.set_cluster_id(sender.cluster_id);
   hello.set_cluster_uuid(sender.cluster->uuid);

@@ -77,6 +77,7 @@ void ShardDirectory::install_shards(const messages::ListShardsReply& reply) {
   // A catalog without shards may be on empty disks, which the original ones can yet replace.
   if (!reply.shards().empty()) config_client_.expect_set_id(reply.config_set_id());
   cluster_version_ = std::max(cluster_version_, ClusterVersion{reply.cluster_version()});
+  rpc_client_.get_identity().cluster->version = cluster_version_;
   if (reply.version() < version_) return;
   version_ = reply.version();
   for (const messages::ShardRecord& record : reply.shards()) {
