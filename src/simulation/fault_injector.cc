@@ -84,6 +84,7 @@ void FaultInjector::start() {
 void FaultInjector::start_with_shards() {
   has_registered_shards_ = true;
   start();
+  if (!cluster_.get_members(spare_set_name).empty()) fault_tasks_.spawn(stop_member_for_spare());
   if (parameters_.empties_set) fault_tasks_.spawn(empty_replica_set());
   if (parameters_.empties_majority) fault_tasks_.spawn(empty_majority());
   if (parameters_.corrupts_set) fault_tasks_.spawn(corrupt_replica_set());

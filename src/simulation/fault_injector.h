@@ -65,6 +65,8 @@ class FaultInjector {
   Task<> shut_down_process(Process& target);
   Task<> pause_process(Process& target);
   Task<> step_down_primary(Process& target);
+  // Few other faults outlast dead_member_timeout and the config primary's calls.
+  Task<> stop_member_for_spare();
   Task<> crash_processes(std::vector<Process*> processes);
 
   // host_faults.cc

@@ -35,6 +35,16 @@ Task<> FaultInjector::crash_processes(std::vector<Process*> processes) {
   co_await crashes.wait_until_empty();
 }
 
+Task<> FaultInjector::stop_member_for_spare() {
+  co_await sleep_for(runtime_, random_.draw_duration(0s, 2s));
+  const std::vector<std::string> set_names = cluster_.get_set_names();
+  const std::vector<Process*> members = cluster_.get_members(random_.choose_element(set_names));
+  Process& member = *random_.choose_element(members);
+  member.kill();
+  co_await sleep_for(runtime_, random_.draw_duration(1s, 8s));
+  member.start();
+}
+
 Task<> FaultInjector::shut_down_process(Process& target) {
   target.shut_down();
   co_return;

@@ -50,6 +50,7 @@ class ReplacementPolicyTest : public ::testing::Test {
     }
     plan_ = plan_replacements(sets_, spares, max_count);
     std::vector<std::string> choices;
+    choices.reserve(plan_.replacements.size());
     for (const messages::Replacement& replacement : plan_.replacements)
       choices.push_back(replacement.dead_member_name() + ">" + replacement.spare().name());
     return choices;

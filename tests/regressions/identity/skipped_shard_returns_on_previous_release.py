@@ -1,5 +1,5 @@
-"""finalize-upgrade --lost-shard skips a shard that is down. It then returns with release 0.2.0, which
-ignores revocations and the other formats of this release.
+"""finalize-upgrade --lost-shard skips a shard that is down. It then returns with release 0.2.0,
+which ignores revocations and the other formats of this release.
 
 Expected: routers do not use it, and status says why. It serves again once it is upgraded.
 In the control, it returns with this release.

@@ -44,8 +44,10 @@ def case():
             member.remove_marker()
         if zone:
             wait_until(
-                lambda: f"failure domain {domain}" in str(read_status(deployment)["problems"])
-                or get_spare_role(deployment) == "shard",
+                lambda: (
+                    f"failure domain {domain}" in str(read_status(deployment)["problems"])
+                    or get_spare_role(deployment) == "shard"
+                ),
                 "a verdict on the zone",
             )
             time.sleep(3 * TIMEOUT_S)
