@@ -18,7 +18,7 @@ from pymongo.errors import OperationFailure
 
 def check_download():
     # Without a quota for temporary files, a sort in the router fails.
-    with Cluster(shard_count=2, router_count=1, settings={"max_spill_bytes": "0"}) as cluster:
+    with Cluster(shard_count=2, router_count=1, max_spill_bytes=0) as cluster:
         client = cluster.connect()
         if not IS_CONTROL:
             client.admin.command("shardCollection", "files.fs.chunks", key={"files_id": 1, "n": 1})
