@@ -51,8 +51,9 @@ export function generatePlannedFind(random) {
  * Returns a $lookup whose results are in a defined order, followed by the stages that give it one.
  * @param {Random} random
  * @param {string} from
+ * @param {string} [as]
  */
-function generateLookup(random, from) {
+function generateLookup(random, from, as = random.choose(['r', 'r', 'a', 'a.r'])) {
   const generateField = () => random.choose([generatePath(random, 10), 'k', '_id']);
   const equality = { localField: generateField(), foreignField: generateField() };
   const condition = {
@@ -67,7 +68,6 @@ function generateLookup(random, from) {
       ...random.repeat(0, 1, () => ({ $project: { v: '$$v' } })),
     ],
   };
-  const as = random.choose(['r', 'r', 'a', 'a.r']);
   const options = random.choose([equality, equality, correlated, { ...equality, ...correlated }]);
   const unwind = { $unwind: { path: `$${as}`, preserveNullAndEmptyArrays: random.drawChance(50) } };
   const sorted = { $set: { [as]: { $sortArray: { input: `$${as}`, sortBy: { _id: 1 } } } } };
@@ -127,10 +127,12 @@ export function generateReport(random, collection) {
   const group = { $group: { _id: key, ...random.maybe(50, { n: { $sum: 1 } }) } };
   const keyCondition = random.choose([generateScalar(random), { $gte: generateScalar(random) }]);
   const renamed = { [random.choose(fieldNames)]: `$${random.choose(fieldNames)}` };
+  // Its matches are in no defined order, so no later stage may read them.
+  const generateUnreadLookup = () => generateLookup(random, collection, 'r')[0];
   const stages = random.callOne(
     () => generateLookup(random, collection),
     () => [...generateLookup(random, collection), generateMatch()],
-    () => [generateLookup(random, collection)[0], ...generatePage(), { $project: { k: 1 } }],
+    () => [generateUnreadLookup(), ...generatePage(), { $project: { k: 1 } }],
     () => generateGraphLookup(random, collection),
     () => [{ $unionWith: { coll: collection, pipeline: generatePage() } }, generateMatch()],
     () => [
@@ -139,7 +141,7 @@ export function generateReport(random, collection) {
           page: [
             generateMatch(),
             ...generatePage(),
-            ...generateLookup(random, collection).slice(0, 1),
+            generateUnreadLookup(),
             { $project: { k: 1, b: 1 } },
           ],
           total: [generateMatch(), { $count: 'n' }],
