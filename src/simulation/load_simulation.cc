@@ -44,7 +44,11 @@ LoadSimulation::LoadSimulation(simulated_runtime::World& world, ParameterSource&
       monitor_(cluster_, recorder_),
       generator_(cluster_, recorder_, draw_pool_size(source)),
       faults_(cluster_, recorder_, generator_, source) {
-  for (Process& process : cluster_.get_processes()) process.get_host().cpu_costs = cpu_costs;
+  for (Process& process : cluster_.get_processes()) {
+    process.get_host().cpu_costs = cpu_costs;
+    // As Process::start does from now on.
+    if (process.is_running()) process.get_runtime().set_slow_path_percent(0);
+  }
 }
 
 SimulationReport LoadSimulation::run() {

@@ -13,8 +13,11 @@ void Process::start() {
   kill();
   runtime_.emplace(world_, get_name());
   constexpr std::array<std::uint8_t, 4> slow_path_percents = {0, 0, 5, 40};
-  runtime_->set_slow_path_percent(
-      slow_path_percents[runtime_->generate_random_below(slow_path_percents.size())]);
+  // A host with CPU costs measures latencies, and a slow path may run as bulk work.
+  if (get_host().cpu_costs.per_resumption == 0ns) {
+    runtime_->set_slow_path_percent(
+        slow_path_percents[runtime_->generate_random_below(slow_path_percents.size())]);
+  }
   Result<std::unique_ptr<node::Node>> node = node::Node::create(
       *runtime_, settings_, storage::make_memory_engine_factory(runtime_->get_file_system()));
   if (node.ok()) {
