@@ -159,7 +159,7 @@ std::vector<Setting> list_router_settings(router::Options& options) {
       {"quiesce_period_ms", &options.quiesce_period,
        "How long a stopping router serves after telling drivers to use other routers"},
       {"enable_test_commands", &options.enable_test_commands,
-       "Accept configureFailPoint; never enable it in production"},
+       "Accept configureFailPoint, transactions and snapshot reads; never enable it in production"},
   };
 }
 

@@ -67,7 +67,9 @@ Error Leadership::make_inactive_error() const {
 
 LogPosition Leadership::append_entry(EntryKind kind, std::string payload, bool is_urgent) {
   CHECK(is_active_, "the role of term {} has ended", term_);
-  const LogPosition position{get_last_index() + 1, term_, context_.runtime.generate_hybrid_time()};
+  const HybridTime time = next_entry_time_ ? *std::exchange(next_entry_time_, std::nullopt)
+                                           : context_.runtime.generate_hybrid_time();
+  const LogPosition position{get_last_index() + 1, term_, time};
   log_->append_entry({position, kind, std::move(payload)});
   group_commit_.schedule_release(is_urgent);
   if (kind == EntryKind::command) record_request();

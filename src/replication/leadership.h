@@ -47,6 +47,9 @@ class Leadership : public std::enable_shared_from_this<Leadership> {
 
   // These require is_active().
   LogPosition append_entry(EntryKind kind, std::string payload, bool is_urgent);
+  HybridTime fix_next_entry_time() {
+    return next_entry_time_.emplace(context_.runtime.generate_hybrid_time());
+  }
   // Ends the group commit delay of the entries so far.
   void release_entries() { group_commit_.schedule_release(true); }
   // Sends every follower each batch for a while, because one of them is waiting for entries.
@@ -108,6 +111,7 @@ class Leadership : public std::enable_shared_from_this<Leadership> {
   MonotonicTime request_time_ = context_.runtime.get_monotonic_time();
   // When close_time last appended an entry.
   MonotonicTime closing_entry_time_ = MonotonicTime::min();
+  std::optional<HybridTime> next_entry_time_;
   bool is_active_ = true;
   bool is_transferring_ = false;
   GroupCommit group_commit_;

@@ -95,6 +95,10 @@ void Replica::suspend_deferral() {
   if (is_primary()) member_->get_leadership()->suspend_deferral();
 }
 
+HybridTime Replica::fix_next_entry_time() {
+  return member_->get_leadership()->fix_next_entry_time();
+}
+
 bool Replica::has_capacity() const {
   return !is_primary() || member_->get_leadership()->has_capacity();
 }

@@ -65,6 +65,9 @@ class Replica {
   // Appends a command of at most max_payload_bytes. Its time exceeds every hybrid time that this
   // node has observed. Fails only with not_primary or bad_value, having appended nothing.
   Result<LogPosition> append_entry(std::string payload, Urgency urgency = Urgency::batched);
+  // Returns the time of the next entry, for a command that contains it. Requires is_primary(), and
+  // that append_entry follows before any suspension.
+  HybridTime fix_next_entry_time();
   // Suspends until the entry, which this member appended, is committed and applied here. Fails
   // with not_primary or timeout, both with outcome_unknown.
   PrimaryWait wait_for_commit(LogPosition position, MonotonicTime deadline);

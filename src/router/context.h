@@ -16,6 +16,8 @@
 
 namespace waybill::router {
 
+struct Transaction;
+
 // What a connection keeps between commands.
 struct ConnectionState {
   explicit ConnectionState(Runtime& runtime) : changed(runtime) {}
@@ -133,6 +135,8 @@ struct Context {
   // The most that a sort or the blocking stages of this command have held.
   MemoryCharge query_memory;
   Request request;
+  // Null unless the command is a transaction's statement, or reads a snapshot.
+  std::shared_ptr<Transaction> transaction;
   // The handler appends its fields. They are discarded if it fails.
   document::Builder reply;
   // BSON: further fields of the error reply, such as keyPattern.

@@ -88,6 +88,8 @@ struct Options {
   Duration quiesce_period = 500ms;
   // Enables configureFailPoint, with which any client can make commands fail. Only for tests.
   bool enable_test_commands = false;
+  // From a transaction's first statement until its abort, unless its commit has begun.
+  Duration transaction_lifetime = 60s;
   // Reported by buildInfo as waybillVersion.
   std::string product_version;
   // The built-in user. If it is set, clients must authenticate.

@@ -5,6 +5,7 @@
 #include "router/changes/change_feed.h"
 #include "router/protocol/command_runner.h"
 #include "router/protocol/connection.h"
+#include "router/transaction/transaction_registry.h"
 
 namespace waybill::router {
 namespace {
@@ -44,7 +45,8 @@ Services::Services(Runtime& node_runtime, rpc::Identity identity,
       buffer_budget(options.max_client_buffer_bytes),
       connection_closed(runtime),
       peers(*this),
-      change_feed(std::make_unique<ChangeFeed>(*this)) {}
+      change_feed(std::make_unique<ChangeFeed>(*this)),
+      transactions(std::make_unique<TransactionRegistry>(runtime, options, shards)) {}
 
 Services::~Services() = default;
 

@@ -37,6 +37,7 @@ class ChangeFeed;
 class CommandRunner;
 class Connection;
 class SpillDirectory;
+class TransactionRegistry;
 
 enum class Lifecycle : std::uint8_t {
   serving,
@@ -114,6 +115,7 @@ struct Services {
   std::shared_ptr<SpillDirectory> spill_directory;
   PeerRouters peers;
   const std::unique_ptr<ChangeFeed> change_feed;
+  const std::unique_ptr<TransactionRegistry> transactions;
 };
 
 }  // namespace waybill::router

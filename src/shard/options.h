@@ -79,6 +79,27 @@ struct Options {
   Duration session_sweep_interval = std::chrono::minutes(1);
   std::uint32_t mark_chunk_count = 2048;
 
+  // How long the primary keeps previous versions, and goes on recording them after the last use of
+  // a snapshot. They may take an eighth of cache_bytes, or min_version_history_bytes.
+  Duration snapshot_window = 65s;
+  std::uint64_t min_version_history_bytes = 64 * mebibyte;
+  // From a transaction's first write on the shard until its abort, unless its commit has begun.
+  Duration transaction_lifetime = 60s;
+  // A write outside transactions waits this long for an active one, and then aborts it.
+  Duration transaction_lock_delay = 500ms;
+  // How long a fence, a drop or a change of the schema waits for prepared transactions.
+  Duration transaction_drain_timeout = 1s;
+  Duration transaction_prepare_timeout = 10s;
+  // For each call that carries or asks for a decision.
+  Duration transaction_call_timeout = 2s;
+  // A participant that has no decision after this long asks for it.
+  Duration transaction_resolve_delay = 500ms;
+  // What one transaction, and all together, may write on the shard. A commit stages all of it in
+  // one step.
+  std::uint32_t max_transaction_documents = 10'000;
+  std::uint64_t max_transaction_bytes = 32 * mebibyte;
+  std::uint64_t max_total_transaction_bytes = 256 * mebibyte;
+
   // How often documents are deleted under TTL indexes.
   Duration document_expiry_interval = std::chrono::minutes(1);
 

@@ -24,6 +24,7 @@
 #include "shard/state/state_machine.h"
 #include "shard/statistics/interval_measurement.h"
 #include "shard/statistics/statistics.h"
+#include "shard/transaction/transaction_service.h"
 #include "shard/write/conflict_queues.h"
 #include "shard/write/document_expiry.h"
 #include "shard/write/document_writer.h"
@@ -82,6 +83,7 @@ class ShardServer::Components final : StateMachine::Listener {
         schema_changes_(context_, document_writer_),
         key_converter_(context_, document_writer_, server, client),
         lost_range_loader_(context_, document_writer_, statistics_, server),
+        transactions_(context_, read_context_, document_writer_, client),
         primary_tasks_(runtime, WorkClass::maintenance),
         member_tasks_(runtime) {
     member_tasks_.spawn(run_claim_reports(context_, client));
@@ -227,6 +229,7 @@ class ShardServer::Components final : StateMachine::Listener {
 
   void start_primary_tasks() override {
     resolver_.start_tasks();
+    transactions_.start_primary_tasks();
     primary_tasks_.spawn(confirmation_.confirm_catalog(), WorkClass::point);
     primary_tasks_.spawn(document_writer_.run_cleanup(context_));
     primary_tasks_.spawn(donor_.run_release());
@@ -257,6 +260,7 @@ class ShardServer::Components final : StateMachine::Listener {
 
   void stop_primary_tasks() override {
     primary_tasks_.cancel_all();
+    transactions_.stop_primary_tasks();
     recipient_.stop_tasks();
     resolver_.stop_tasks();
     schema_changes_.stop_tasks();
@@ -267,6 +271,12 @@ class ShardServer::Components final : StateMachine::Listener {
   void observe_commit(std::span<const Mutation> mutations) override {
     donor_.observe_commit(mutations);
     schema_changes_.observe_commit(mutations);
+  }
+
+  Task<Status> load_transactions() override { return transactions_.load_state(); }
+
+  Status observe_entry(std::span<const Mutation> mutations, HybridTime time) override {
+    return transactions_.observe_entry(mutations, time);
   }
 
   Options options_;
@@ -294,6 +304,7 @@ class ShardServer::Components final : StateMachine::Listener {
   SchemaChanges schema_changes_;
   KeyConverter key_converter_;
   LostRangeLoader lost_range_loader_;
+  TransactionService transactions_;
   TaskGroup primary_tasks_;
   TaskGroup member_tasks_;
 };

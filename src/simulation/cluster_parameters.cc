@@ -108,11 +108,20 @@ void draw_router_options(ParameterSource& source, node::Settings& settings) {
   DRAW_PARAMETER(source, settings, router.replica_set_client.discovery_delay, 20ms, 100ms, 1s);
 }
 
+void draw_transaction_options(ParameterSource& source, node::Settings& settings) {
+  DRAW_PARAMETER(source, settings, shard.snapshot_window, 300ms, 65s, 65s);
+  DRAW_PARAMETER(source, settings, shard.transaction_lifetime, 200ms, 2s, 5s);
+  DRAW_PARAMETER(source, settings, shard.transaction_lock_delay, 5ms, 500ms);
+  DRAW_PARAMETER(source, settings, shard.transaction_prepare_timeout, 100ms, 10s);
+  DRAW_PARAMETER(source, settings, shard.transaction_resolve_delay, 1ms, 500ms);
+}
+
 }  // namespace
 
 node::Settings make_base_settings() {
   node::Settings settings;
   settings.shard.document_expiry_interval = 500ms;
+  settings.router.enable_test_commands = true;
   settings.replication.min_segment_bytes = 8 * kibibyte;
   settings.replication.max_segment_bytes = 64 * kibibyte;
   return settings;
@@ -132,6 +141,7 @@ ClusterOptions draw_cluster_options(ParameterSource& source) {
                          .shuffles_connections = source.draw_switch("shuffled_connections", 0.5)};
   if (source.draw_switch("upgraded_cluster", 0.25))
     options.initial_cluster_version = ClusterVersion::release_0_2;
+  draw_transaction_options(source, options.settings);
   return options;
 }
 

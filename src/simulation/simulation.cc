@@ -14,6 +14,7 @@
 #include "simulation/revocation_workload.h"
 #include "simulation/serial_workload.h"
 #include "simulation/stream_workload.h"
+#include "simulation/transactions/transaction_workload.h"
 
 namespace waybill::simulation {
 namespace {
@@ -51,7 +52,8 @@ class FaultSimulation {
         administration_workload_(cluster_, recorder_, source, list_all_collections()),
         fault_injector_(cluster_, recorder_, source, collections_),
         catalog_workload_(cluster_, recorder_, source),
-        revocation_workload_(cluster_, recorder_, source, collections_.front()) {
+        revocation_workload_(cluster_, recorder_, source, collections_.front()),
+        transaction_workload_(cluster_, recorder_, source) {
     source.draw_value("fault_phase_duration", fault_phase_duration_,
                       {4s, 4s, 8s, 8s, 8s, 12s, 12s, 30s});
     source.draw_value("first_start_fault_duration", first_start_fault_duration_, {0s, 0s, 0s, 1s});
@@ -69,14 +71,17 @@ class FaultSimulation {
     SimulationReport report;
     if (started.ok()) {
       runtime.run_task(administration_workload_.create_collections());
+      runtime.run_task(transaction_workload_.create_collections());
       run_fault_phase();
       const Duration recovery_start = world_.get_time();
       RecoveryCheck recovery_check(cluster_, recorder_, monitor_, list_all_collections());
+      if (recorder_.get_lost_sets().empty()) transaction_workload_.start_final_check();
       runtime.run_task(recorder_.get_lost_sets().empty()
                            ? recovery_check.run()
                            : check_after_disaster(cluster_, recorder_, monitor_, collections_));
       report.recovery_time = world_.get_time() - recovery_start;
       if (recorder_.get_lost_sets().empty()) {
+        runtime.run_task(transaction_workload_.finish());
         runtime.run_task(stream_workload_.finish());
         runtime.run_task(restore_workload_.finish());
         runtime.run_task(catalog_workload_.finish());
@@ -115,6 +120,7 @@ class FaultSimulation {
     administration_workload_.start();
     catalog_workload_.start();
     revocation_workload_.start();
+    transaction_workload_.start();
     fault_injector_.start_with_shards();
     world_.run_for(fault_phase_duration_);
     WAYBILL_LOG(cluster_.get_client_runtime(), warning, "recovery_started",
@@ -123,6 +129,7 @@ class FaultSimulation {
     administration_workload_.stop();
     catalog_workload_.stop();
     revocation_workload_.stop();
+    transaction_workload_.stop();
     data_workload_.stop();
     serial_workload_.stop();
     index_workload_.stop();
@@ -144,6 +151,7 @@ class FaultSimulation {
   FaultInjector fault_injector_;
   CatalogWorkload catalog_workload_;
   RevocationWorkload revocation_workload_;
+  TransactionWorkload transaction_workload_;
   Duration fault_phase_duration_{};
   Duration first_start_fault_duration_{};
   Duration finalization_delay_{};

@@ -7,6 +7,7 @@
 #include "router/auth/auth.h"
 #include "router/commands/handlers.h"
 #include "router/dispatch/config_calls.h"
+#include "router/transaction/transaction_commands.h"
 
 namespace waybill::router {
 namespace {
@@ -45,6 +46,10 @@ constexpr std::array commands = std::to_array<Command>({
     {"count", run_count, Privilege::read, collection | document_read},
     {"distinct", run_distinct, Privilege::read, collection | document_read},
     {"explain", run_explain, Privilege::read, read_only},
+    {"commitTransaction", run_commit_transaction, Privilege::authenticated,
+     admin | CommandTrait::test_only},
+    {"abortTransaction", run_abort_transaction, Privilege::authenticated,
+     admin | CommandTrait::test_only},
 
     {"hello", run_hello, Privilege::none, CommandTrait::handshake | read_only},
     {"isMaster", run_hello, Privilege::none, CommandTrait::handshake | read_only},

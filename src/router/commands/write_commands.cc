@@ -3,6 +3,7 @@
 #include "router/protocol/client_error.h"
 #include "router/protocol/namespace_name.h"
 #include "router/read/let_variables.h"
+#include "router/transaction/transaction_write.h"
 #include "router/write/write_executor.h"
 
 namespace waybill::router {
@@ -129,6 +130,10 @@ class WriteOperation final : public Operation {
       case Stage::parsed:
         if (!command_.ok()) return std::move(command_).error();
         pin_variables(context_, *command_, variables_);
+        if (context_.transaction) {
+          stage_ = Stage::executing_in_transaction;
+          return execute_transaction_write(context_, *command_);
+        }
         executor_.emplace(context_, *command_, messages_);
         stage_ = Stage::executing;
         [[fallthrough]];
@@ -139,6 +144,10 @@ class WriteOperation final : public Operation {
         stage_ = Stage::replying;
         return append_reply_(context_, *command_);
       }
+      case Stage::executing_in_transaction:
+        RETURN_IF_ERROR(std::move(task_status));
+        stage_ = Stage::replying;
+        return append_reply_(context_, *command_);
       case Stage::replying:
         break;
     }
@@ -146,7 +155,13 @@ class WriteOperation final : public Operation {
   }
 
  private:
-  enum class Stage : std::uint8_t { unstarted, parsed, executing, replying };
+  enum class Stage : std::uint8_t {
+    unstarted,
+    parsed,
+    executing,
+    executing_in_transaction,
+    replying
+  };
 
   Task<Status> parse_large_command() {
     command_ = co_await run_in_background(

@@ -173,6 +173,8 @@ Task<Status> Dispatcher::prepare_attempt() {
   if (!table.ok()) {
     // The answer came from the config service, whose time the router's clock has observed.
     context_.observe_operation_time(to_underlying(services.runtime.get_hybrid_clock().get_time()));
+    if (context_.transaction && table.error().code == ErrorCode::namespace_not_found)
+      CO_RETURN_IF_ERROR(co_await check_absent_in_snapshot(context_, collection_name_));
   }
   CO_ASSIGN_OR_RETURN(prepared_view_, services.patterns.make_view(std::move(table)));
   co_return {};

@@ -7,6 +7,7 @@
 #include "messages/shard_methods.h"
 #include "router/context.h"
 #include "router/protocol/operation.h"
+#include "router/transaction/snapshot_calls.h"
 #include "runtime/backoff.h"
 #include "runtime/step.h"
 
@@ -96,6 +97,8 @@ class Dispatcher {
   bool try_begin_attempt(CollectionView& view);
   Task<Status> prepare_attempt();
 
+  std::string_view get_collection_name() const { return collection_name_; }
+
   void fill_header(const routing::RoutingTable& table, ShardId shard,
                    messages::RequestHeader& header) const;
 
@@ -151,7 +154,8 @@ class Dispatcher {
   Task<Result<Reply>> call_primary(rpc::Method<Request, Reply> method, ShardId shard,
                                    const Request& request) {
     constexpr bool is_write = std::is_same_v<Request, messages::WriteRequest> ||
-                              std::is_same_v<Request, messages::LocateRequest>;
+                              std::is_same_v<Request, messages::LocateRequest> ||
+                              std::is_same_v<Request, messages::TransactionWriteRequest>;
     return run_call(plan_primary_call(shard, is_write ? RequestKind::write : RequestKind::read),
                     method, request);
   }
@@ -160,6 +164,7 @@ class Dispatcher {
   template <typename Request, typename Reply>
   Task<Result<Reply>> call_for_read(rpc::Method<Request, Reply> method, ShardId shard,
                                     Request& request, const ReadSettings& settings) {
+    if (context_.transaction) return read_snapshot(context_, *this, shard, request);
     return run_call(plan_read(shard, request, settings), method, request);
   }
 

@@ -80,6 +80,7 @@ void ShardDirectory::install_shards(const messages::ListShardsReply& reply) {
   rpc_client_.get_identity().cluster->version = cluster_version_;
   if (reply.version() < version_) return;
   version_ = reply.version();
+  for (auto& [shard, state] : shards_) state.is_listed = reply.shards().empty() && state.is_listed;
   for (const messages::ShardRecord& record : reply.shards()) {
     const ShardId shard{record.id()};
     replication::ReplicaSet replica_set = messages::make_replica_set(record);
@@ -87,6 +88,7 @@ void ShardDirectory::install_shards(const messages::ListShardsReply& reply) {
     ShardState& state = shards_.try_emplace(shard, runtime_, options_, record.name()).first->second;
     shards_by_id_.resize(std::max<std::size_t>(shards_by_id_.size(), record.id() + 1));
     shards_by_id_[record.id()] = &state;
+    state.is_listed = true;
     if (state.client != nullptr && state.serialized_set == serialized_set) continue;
     state.serialized_set = std::move(serialized_set);
     if (state.client != nullptr && state.client->get_replica_set().id() != record.set_id())

@@ -40,6 +40,8 @@ struct ShardState {
   std::unique_ptr<replication::ReplicaSetClient> client;
   // The member list from which `client` was created.
   std::string serialized_set;
+  // False once the shard has been removed.
+  bool is_listed = true;
   ShardHealth health;
   // The highest WriteReply.operation_time of the set that `client` calls. A set that has lost
   // entries must not elect a primary whose log ends earlier.

@@ -7,6 +7,7 @@
 #include "document/value.h"
 #include "router/commands/command_table.h"
 #include "router/protocol/connection.h"
+#include "router/transaction/transaction_registry.h"
 
 namespace waybill::router {
 namespace {
@@ -186,6 +187,9 @@ void kill_sessions(Services& services, const messages::SessionSelection& selecti
   }
   services.cursors.kill_cursors([&](const CursorOwner& owner) {
     return sessions.matches(owner.user_name, owner.session_id);
+  });
+  services.transactions->abort_sessions([&](const TransactionRegistry::SessionKey& session) {
+    return sessions.matches(session.first, session.second);
   });
 }
 

@@ -9,6 +9,7 @@
 #include "router/protocol/connection.h"
 #include "router/protocol/namespace_name.h"
 #include "router/protocol/stable_api.h"
+#include "router/transaction/transaction_commands.h"
 
 namespace waybill::router {
 namespace {
@@ -94,7 +95,8 @@ Status admit_command(const wire::Message& message, Context& context, const Comma
   if (!command->has_trait(CommandTrait::writes_documents)) request.write_timeout.reset();
   RETURN_IF_ERROR(auth::authorize(context, command->privilege, request.database));
   RETURN_IF_ERROR(resolve_target(*command, request));
-  RETURN_IF_ERROR(check_shared_options(*command, request));
+  RETURN_IF_ERROR(request.uses_snapshot() ? check_transaction_options(context)
+                                          : check_shared_options(*command, request));
   return check_capacity(*command, context);
 }
 
@@ -110,6 +112,10 @@ void append_injected_labels(Context& context, const InjectedFault& fault, ErrorC
   if (fault.error_labels) {
     const DocumentView labels(*fault.error_labels);
     if (!labels.empty()) context.reply.append_array("errorLabels", labels);
+  } else if (context.request.transaction.has_autocommit) {
+    // A statement with a writeConcernError has not aborted its transaction.
+    if (fault.error_code || ends_transaction(context.request.name))
+      append_labels(context.reply, select_transaction_labels(context.request, code));
   } else if (context.request.transaction_number && is_retryable_code(code)) {
     append_labels(context.reply, {retryable_write_label});
   }
@@ -124,6 +130,8 @@ void append_failure(Context& context, const Command* command, const Error& error
     append_injected_labels(context, *fault, error.code);
     return;
   }
+  if (context.request.transaction.has_autocommit)
+    return append_labels(context.reply, select_transaction_labels(context.request, error.code));
   if (error.code == ErrorCode::change_stream_fatal_error ||
       error.code == ErrorCode::change_stream_history_lost) {
     return append_labels(context.reply, {"NonResumableChangeStreamError"});
@@ -283,7 +291,9 @@ Progress CommandRunner::start_operation() {
   running_.emplace(context);
   services_.cursors.refresh_session(context.request.session_id);
   const Command& command = *context.command;
-  if (command.create_operation != nullptr && !services_.runtime.should_force_slow_path()) {
+  if (context.request.uses_snapshot()) {
+    operation_ = &storage_.create_operation<TaskOperation>(run_in_snapshot(context));
+  } else if (command.create_operation != nullptr && !services_.runtime.should_force_slow_path()) {
     operation_ = &command.create_operation(context, storage_);
   } else {
     operation_ = &storage_.create_operation<TaskOperation>(command.handler(context));

@@ -113,21 +113,31 @@ void read_provenance(Arguments& arguments) {
 Status parse_read_concern(const document::Field& field, Request& request) {
   RETURN_IF_ERROR(check_type(field, BsonType::document));
   Arguments arguments(field.name, field.value.as_document());
+  TransactionFields& transaction = request.transaction;
+  transaction.has_read_concern = true;
   // Unlike other options, a null one is not absent: the read would silently be weaker.
   if (const ValueView value = arguments.get_value("level"); !value.is_missing()) {
     RETURN_IF_ERROR(check_type({"readConcern.level", value}, BsonType::string));
     const std::string_view level = value.as_string();
     request.has_read_level = level != "local";
     request.read.is_linearizable = level == "linearizable";
-    if (level == "snapshot") return make_unsupported_error("readConcern level 'snapshot'");
-    if (level != "majority" && level != "local" && level != "available" && level != "linearizable")
+    transaction.is_snapshot_level = level == "snapshot";
+    transaction.is_available_level = level == "available";
+    if (level != "majority" && level != "local" && level != "available" &&
+        level != "linearizable" && level != "snapshot") {
       return make_error(ErrorCode::failed_to_parse, "readConcern.level='{}' is not valid", level);
+    }
   }
   if (const ValueView time = arguments.get_value("afterClusterTime"); !time.is_missing()) {
     RETURN_IF_ERROR(check_type({"readConcern.afterClusterTime", time}, BsonType::timestamp));
     request.read.after_time = HybridTime{time.as_timestamp()};
+    transaction.has_after_time = true;
   }
-  arguments.refuse_fields({"atClusterTime", "afterOpTime"});
+  if (const ValueView time = arguments.get_value("atClusterTime"); !time.is_missing()) {
+    RETURN_IF_ERROR(check_type({"readConcern.atClusterTime", time}, BsonType::timestamp));
+    transaction.at_time = HybridTime{time.as_timestamp()};
+  }
+  arguments.refuse_fields({"afterOpTime"});
   read_provenance(arguments);
   return arguments.finish();
 }
@@ -185,6 +195,14 @@ Status parse_api_version(const document::Field& field, Request& request) {
   return make_error(api_version_error_code, "apiVersion='{}' is not '1'", field.value.as_string());
 }
 
+// For a boolean field of which only one value is allowed.
+Status parse_marker(const document::Field& field, bool expected, bool& is_present) {
+  RETURN_IF_ERROR(check_type(field, BsonType::boolean));
+  is_present = true;
+  if (field.value.as_boolean() == expected) return {};
+  return make_error(ErrorCode::invalid_options, "{} can only be {}", field.name, expected);
+}
+
 Status parse_field(const document::Field& field, Request& request) {
   const std::string_view name = field.name;
   if (name == "$db") {
@@ -202,9 +220,8 @@ Status parse_field(const document::Field& field, Request& request) {
   if (name == "apiVersion") return parse_api_version(field, request);
   if (name == "apiStrict" || name == "apiDeprecationErrors")
     return parse_api_option(field, request);
-  if (name == "startTransaction" || name == "autocommit") {
-    return make_unsupported_error("a multi-document transaction");
-  }
+  if (name == "startTransaction") return parse_marker(field, true, request.transaction.is_start);
+  if (name == "autocommit") return parse_marker(field, false, request.transaction.has_autocommit);
   // currentOp shows the comment.
   if (name != "comment") request.arguments.add_field(field);
   return {};

@@ -29,11 +29,29 @@ struct ReadSettings {
   HybridTime after_time{};
 };
 
+// What a command says about a transaction or a snapshot; see router/transaction.
+struct TransactionFields {
+  // It is false, which marks every command of a transaction.
+  bool has_autocommit = false;
+  bool is_start = false;
+  // The rest is from readConcern.
+  bool has_read_concern = false;
+  bool has_after_time = false;
+  bool is_snapshot_level = false;
+  bool is_available_level = false;
+  std::optional<HybridTime> at_time;
+};
+
 // A command with the fields that all commands share parsed. The views point into the frame.
 struct Request {
   // The collection, or the database if the command names none.
   std::string_view get_namespace() const {
     return collection_name.empty() ? database : collection_name;
+  }
+
+  bool uses_snapshot() const {
+    return transaction.has_autocommit || transaction.is_start || transaction.is_snapshot_level ||
+           transaction.at_time.has_value();
   }
 
   DocumentView body;
@@ -53,6 +71,7 @@ struct Request {
   std::optional<Duration> max_time;
   HybridTime cluster_time{};
   ReadSettings read;
+  TransactionFields transaction;
   // readConcern.level is present and is not "local".
   bool has_read_level = false;
   bool has_write_concern = false;

@@ -8,16 +8,33 @@ namespace {
 
 constexpr ErrorCode api_strict_error_code{323};
 
-constexpr auto stable_commands =
-    std::to_array<std::string_view>({"find",         "update",          "insert",
-                                     "delete",       "findAndModify",   "getMore",
-                                     "killCursors",  "aggregate",       "count",
-                                     "explain",      "hello",           "ping",
-                                     "endSessions",  "create",          "refreshSessions",
-                                     "drop",         "listCollections", "listDatabases",
-                                     "listIndexes",  "createIndexes",   "dropIndexes",
-                                     "dropDatabase", "saslStart",       "saslContinue",
-                                     "collMod"});
+constexpr auto stable_commands = std::to_array<std::string_view>({"find",
+                                                                  "update",
+                                                                  "insert",
+                                                                  "delete",
+                                                                  "findAndModify",
+                                                                  "getMore",
+                                                                  "killCursors",
+                                                                  "aggregate",
+                                                                  "count",
+                                                                  "explain",
+                                                                  "hello",
+                                                                  "ping",
+                                                                  "endSessions",
+                                                                  "create",
+                                                                  "refreshSessions",
+                                                                  "drop",
+                                                                  "listCollections",
+                                                                  "listDatabases",
+                                                                  "listIndexes",
+                                                                  "createIndexes",
+                                                                  "dropIndexes",
+                                                                  "dropDatabase",
+                                                                  "saslStart",
+                                                                  "saslContinue",
+                                                                  "collMod",
+                                                                  "commitTransaction",
+                                                                  "abortTransaction"});
 
 // Pairs of a command and a field.
 constexpr auto unstable_fields = std::to_array<std::pair<std::string_view, std::string_view>>({

@@ -13,6 +13,8 @@
 
 namespace waybill::router {
 
+struct Transaction;
+
 // What a getMore inherits from the command that opened the cursor.
 struct CursorOrigin {
   std::string shape;
@@ -21,6 +23,8 @@ struct CursorOrigin {
   auth::RequiredPrivileges required_privileges;
   // Stands for the sources' copies of its projection, stages and variables.
   std::size_t command_bytes = 0;
+  // See Context::transaction.
+  std::shared_ptr<Transaction> transaction;
 };
 
 // Applies skip and limit to a source and divides the result into batches.

@@ -1,6 +1,7 @@
 #include "router/read/cursor_reply.h"
 
 #include "router/auth/auth.h"
+#include "router/transaction/transaction_commands.h"
 
 namespace waybill::router {
 namespace {
@@ -78,9 +79,9 @@ Task<Status> reply_with_cursor(Context& context, std::unique_ptr<Cursor> cursor,
   const std::string resume_token = cursor->get_resume_token();
   std::int64_t id = 0;
   if (!cursor->is_exhausted() && !options.is_single_batch) {
-    cursor->get_origin() = {context.format_shape(),
-                            cursor->is_tailable() ? std::nullopt : context.request.max_time,
-                            context.required_privileges, context.request.body.bytes().size()};
+    cursor->get_origin() = {
+        context.format_shape(), cursor->is_tailable() ? std::nullopt : context.request.max_time,
+        context.required_privileges, context.request.body.bytes().size(), context.transaction};
     deduct_elapsed_time(context, cursor->get_origin());
     CO_ASSIGN_OR_RETURN(id, context.services.cursors.add_cursor(
                                 std::move(cursor), make_owner(context), options.can_time_out));
@@ -97,6 +98,7 @@ Task<Status> reply_with_next_batch(Context& context, std::int64_t id,
   CursorOrigin& origin = cursor.get_origin();
   context.cursor_shape = origin.shape;
   CO_RETURN_IF_ERROR(authorize_cursor(context, origin));
+  CO_RETURN_IF_ERROR(continue_snapshot(context, origin.transaction));
   if (cursor.is_tailable()) {
     context.await_time = std::exchange(context.request.max_time, {}).value_or(default_await_time);
   }

@@ -28,7 +28,8 @@ std::optional<SimpleFind> parse_simple_find(Request& request) {
                         arguments.get_count("limit") == 1};
   arguments.get_boolean("singleBatch");
   if (arguments.get_count("batchSize") == 0 || arguments.has_unread_field() ||
-      !arguments.finish().ok() || is_config_collection(request.collection_name)) {
+      !arguments.finish().ok() || is_config_collection(request.collection_name) ||
+      request.uses_snapshot()) {
     return std::nullopt;
   }
   return find;

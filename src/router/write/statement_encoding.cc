@@ -4,6 +4,10 @@
 
 #include "document/validation.h"
 #include "document/value.h"
+#include "query/matcher.h"
+#include "query/projection.h"
+#include "query/sort.h"
+#include "router/evaluation.h"
 
 namespace waybill::router {
 namespace {
@@ -31,6 +35,28 @@ Result<ShardKeyOrigin> set_document_key(const document::ShardKeyPattern& pattern
   ASSIGN_OR_RETURN(const std::string original_key, pattern.extract_shard_key(*original));
   return original_key == pattern.get_shard_key(message.key()) ? ShardKeyOrigin::client
                                                               : ShardKeyOrigin::generated;
+}
+
+// Returns the syntax error of an update or a delete. The order decides which one is reported, and
+// is MongoDB's.
+Status compile_statement(const messages::Statement& statement, const query::QueryContext& context) {
+  const DocumentView filter(statement.filter());
+  if (statement.kind() == messages::STATEMENT_KIND_UPDATE) {
+    ASSIGN_OR_RETURN(
+        const query::Update update,
+        query::Update::compile({filter, DocumentView(statement.document()), statement.is_pipeline(),
+                                DocumentView(statement.array_filters()), statement.is_upsert()},
+                               context));
+    if (statement.is_multi() && update.is_replacement()) {
+      return make_error(ErrorCode::failed_to_parse,
+                        "multi update is not supported for replacement-style update");
+    }
+  }
+  RETURN_IF_ERROR(query::Matcher::compile(filter, context));
+  RETURN_IF_ERROR(query::Sort::compile(DocumentView(statement.sort())));
+  RETURN_IF_ERROR(
+      query::Projection::compile(DocumentView(statement.projection()), filter, context));
+  return {};
 }
 
 }  // namespace
@@ -90,6 +116,23 @@ void encode_statement(WriteCommand& command, std::size_t index, messages::Statem
     const document::ObjectId id = command.generated_values->get_object_id(index);
     message.set_default_id(id.data(), id.size());
   }
+}
+
+Task<Status> check_statement_syntax(Context& context, WriteCommand& command, std::size_t index) {
+  const WriteStatement& statement = command.statements[index];
+  if (statement.kind == messages::STATEMENT_KIND_INSERT) co_return {};
+  messages::Statement message;
+  encode_statement(command, index, message);
+  message.set_is_multi(statement.is_multi);
+  const std::size_t byte_count = message.ByteSizeLong() + command.let_variables.bytes().size();
+  co_return co_await run_query_step(
+      context.services.runtime, byte_count,
+      [message = std::move(message), variables = std::string(command.let_variables.bytes()),
+       base_context = context.make_query_context()] {
+        query::QueryContext query_context = base_context;
+        query_context.let_variables = DocumentView(variables);
+        return compile_statement(message, query_context);
+      });
 }
 
 InsertEncoding encode_insert(WriteCommand& command, std::size_t index,

@@ -21,6 +21,9 @@ Result<messages::WriteReply> check_write_reply(Result<messages::WriteReply> repl
 // Sets the fields of update or delete statement `index` that do not depend on its target.
 void encode_statement(WriteCommand& command, std::size_t index, messages::Statement& message);
 
+// Returns the syntax error of statement `index`, for one that no shard is going to compile.
+Task<Status> check_statement_syntax(Context& context, WriteCommand& command, std::size_t index);
+
 enum class ShardKeyOrigin : std::uint8_t { client, generated };
 
 struct InsertEncoding {

@@ -3,10 +3,6 @@
 #include <algorithm>
 
 #include "messages/lost_ranges.h"
-#include "query/matcher.h"
-#include "query/projection.h"
-#include "query/sort.h"
-#include "query/update.h"
 #include "router/dispatch/config_calls.h"
 #include "router/evaluation.h"
 #include "router/write/multi_write.h"
@@ -37,28 +33,6 @@ std::size_t count_upserted_bytes(const WriteStatement& statement) {
   }
   const std::string& id = statement.result->upserted_id();
   return id.empty() ? 0 : id.size() + element_overhead_bytes;
-}
-
-// Returns the syntax error of an update or a delete. The order decides which one is reported, and
-// is MongoDB's.
-Status compile_statement(const messages::Statement& statement, const query::QueryContext& context) {
-  const DocumentView filter(statement.filter());
-  if (statement.kind() == messages::STATEMENT_KIND_UPDATE) {
-    ASSIGN_OR_RETURN(
-        const query::Update update,
-        query::Update::compile({filter, DocumentView(statement.document()), statement.is_pipeline(),
-                                DocumentView(statement.array_filters()), statement.is_upsert()},
-                               context));
-    if (statement.is_multi() && update.is_replacement()) {
-      return make_error(ErrorCode::failed_to_parse,
-                        "multi update is not supported for replacement-style update");
-    }
-  }
-  RETURN_IF_ERROR(query::Matcher::compile(filter, context));
-  RETURN_IF_ERROR(query::Sort::compile(DocumentView(statement.sort())));
-  RETURN_IF_ERROR(
-      query::Projection::compile(DocumentView(statement.projection()), filter, context));
-  return {};
 }
 
 // Unlike RemoveLast, it frees the statement's memory.
@@ -448,7 +422,7 @@ Task<Status> WriteExecutor::run_alone(const CollectionView& view) {
   if (statement.kind == messages::STATEMENT_KIND_INSERT) {
     co_return co_await agree_on_generated_values(view);
   }
-  Status syntax = co_await check_syntax(statement);
+  Status syntax = co_await check_statement_syntax(context_, command_, first_pending_index_);
   if (syntax.ok() && statement.is_multi && context_.request.transaction_number) {
     syntax = make_error(ErrorCode::invalid_options,
                         "Cannot use retryable writes with multi=true or limit=0");
@@ -547,7 +521,7 @@ bool WriteExecutor::can_insert() const {
 Task<> WriteExecutor::report_no_matches() {
   while (advance_to_pending()) {
     WriteStatement& statement = command_.statements[first_pending_index_];
-    const Status syntax = co_await check_syntax(statement);
+    const Status syntax = co_await check_statement_syntax(context_, command_, first_pending_index_);
     statement.result =
         syntax.ok() ? messages::StatementResult() : messages::make_failed_result(syntax.error());
     co_await yield_if_needed(context_.services.runtime);
@@ -564,22 +538,6 @@ Task<Result<bool>> WriteExecutor::record_absent_write() {
       co_await call_config(context_, messages::config_methods::record_absent_write, request));
   if (reply.outcome() == messages::AbsentWriteReply::ALREADY_USED) co_return make_doubt_error();
   co_return reply.outcome() == messages::AbsentWriteReply::NO_MATCH;
-}
-
-Task<Status> WriteExecutor::check_syntax(const WriteStatement& statement) {
-  if (statement.kind == messages::STATEMENT_KIND_INSERT) co_return {};
-  messages::Statement message;
-  encode_statement(command_, &statement - command_.statements.data(), message);
-  message.set_is_multi(statement.is_multi);
-  const std::size_t byte_count = message.ByteSizeLong() + command_.let_variables.bytes().size();
-  co_return co_await run_query_step(
-      context_.services.runtime, byte_count,
-      [message = std::move(message), variables = std::string(command_.let_variables.bytes()),
-       base_context = context_.make_query_context()] {
-        query::QueryContext query_context = base_context;
-        query_context.let_variables = DocumentView(variables);
-        return compile_statement(message, query_context);
-      });
 }
 
 Error WriteExecutor::make_doubt_error() const {

@@ -83,7 +83,6 @@ class WriteExecutor final : public Operation {
   // Has the config service log that a driver's write matched nothing, unless another router's
   // attempt preceded the drop. Returns false if the collection exists again.
   Task<Result<bool>> record_absent_write();
-  Task<Status> check_syntax(const WriteStatement& statement);
   Error make_doubt_error() const;
 
   Context& context_;

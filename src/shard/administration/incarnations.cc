@@ -5,6 +5,7 @@
 #include "shard/conversions.h"
 #include "shard/ownership/catalog_changes.h"
 #include "shard/sessions/session_records.h"
+#include "shard/transaction/drain.h"
 #include "storage/store/range_reader.h"
 
 namespace waybill::shard {
@@ -115,6 +116,7 @@ Task<Status> rename_incarnation(LogContext& context,
     const Collection* collection = context.catalog.find_collection(incarnation);
     if (collection == nullptr || collection->record.shard_version() >= shard_version) return {};
     RETURN_IF_ERROR(Schema::compile(metadata));
+    RETURN_IF_ERROR(drain_transactions(write_batch, incarnation));
     CollectionRecord record = collection->record;
     // No write has used the name of a reverted rename.
     if (record.metadata().name() != metadata.name() && request.shard_version() == 0)
@@ -145,6 +147,7 @@ Task<Status> drop_incarnation(LogContext& context,
   WriteBatch write_batch(context);
   const WriteBatch::Step step = [&]() -> Status {
     if (context.catalog.is_dropped(incarnation)) return {};
+    RETURN_IF_ERROR(drain_before_departure(write_batch, incarnation));
     CollectionRecord tombstone;
     tombstone.set_is_dropped(true);
     if (const Collection* collection = context.catalog.find_collection(incarnation)) {

@@ -7,6 +7,7 @@
 #include "shard/index/index_entry.h"
 #include "shard/ownership/catalog_changes.h"
 #include "shard/state/paced_read.h"
+#include "shard/transaction/drain.h"
 #include "shard/write/document_writer.h"
 #include "shard/write/match_batch.h"
 
@@ -145,6 +146,13 @@ class IndexBuild {
       CO_RETURN_IF_ERROR(co_await log_batch(indexes, batch, *collector));
     }
     CO_RETURN_IF_ERROR(co_await write_batch_.wait_for_commit());
+    if (std::ranges::any_of(indexes, &Index::is_unique)) {
+      // A transaction's unique keys were checked against the runs before its statement only.
+      const WriteBatch::Step drain = [this] {
+        return drain_transactions(write_batch_, incarnation_);
+      };
+      CO_RETURN_IF_ERROR(co_await write_batch_.run_step(drain));
+    }
     for (const Index& index : indexes) {
       if (index.is_unique()) CO_RETURN_IF_ERROR(co_await check_uniqueness(index));
     }
@@ -228,6 +236,7 @@ class IndexBuild {
     ASSIGN_OR_RETURN(const Collection* collection, find_collection());
     if (collection->record.metadata().index_version() == metadata_.index_version()) return {};
     ASSIGN_OR_RETURN(const std::shared_ptr<const Schema> schema, Schema::compile(metadata_));
+    RETURN_IF_ERROR(drain_transactions(write_batch_, incarnation_));
     const Schema& old_schema = *collection->schema;
 
     CollectionRecord record = collection->record;

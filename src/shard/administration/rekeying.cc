@@ -4,6 +4,7 @@
 #include "shard/administration/operation_runner.h"
 #include "shard/administration/schema_changes.h"
 #include "shard/ownership/catalog_changes.h"
+#include "shard/transaction/drain.h"
 #include "shard/write/document_writer.h"
 
 namespace waybill::shard {
@@ -129,6 +130,7 @@ class Rekeying {
     backlog_->pause_writes();
     const WriteBatch::Step barrier = [this]() -> Status {
       ASSIGN_OR_RETURN(const Collection* collection, find_collection());
+      RETURN_IF_ERROR(drain_transactions(write_batch_, incarnation_));
       stage_collection(write_batch_, incarnation_, collection->record);
       return {};
     };
@@ -254,6 +256,7 @@ class Rekeying {
     ASSIGN_OR_RETURN(const Collection* collection, find_collection());
     CollectionRecord record = collection->record;
     if (outcome.ok()) {
+      RETURN_IF_ERROR(drain_transactions(write_batch_, incarnation_));
       WAYBILL_PROBE(context_.runtime, "shard_collection_rekeyed");
       *record.mutable_metadata() = request_.metadata();
       record.set_shard_version(request_.shard_version());

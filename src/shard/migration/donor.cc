@@ -3,6 +3,7 @@
 #include "base/work_sizes.h"
 #include "messages/lost_ranges.h"
 #include "shard/ownership/catalog_changes.h"
+#include "shard/transaction/drain.h"
 
 namespace waybill::shard {
 
@@ -89,6 +90,8 @@ Task<Status> Donor::commit_fence(const std::shared_ptr<Transfer>& transfer) {
     // An earlier fetch may have appended the fence and failed to see it commit.
     if (context_.catalog.is_migration_active(request.migration_id())) return {};
     RETURN_IF_ERROR(check_transfer(request));
+    RETURN_IF_ERROR(drain_before_departure(write_batch, IncarnationId{request.incarnation()},
+                                           decode_interval(request.interval())));
     MigrationRecord record = context_.catalog.get_migration();
     record.set_phase(MigrationRecord::FENCED);
     record.set_id(request.migration_id());

@@ -11,7 +11,8 @@ bool has_deferred_indexes(const CollectionRecord& record) {
 }
 
 Catalog::Catalog(Runtime& runtime)
-    : changed_(runtime),
+    : locks_(runtime),
+      changed_(runtime),
       lost_collection_count_(runtime.get_metrics().get_gauge(
           "waybill_lost_collections", "Collections that have lost ranges on this shard.")) {}
 

@@ -12,6 +12,7 @@
 #include "shard/ownership/user_copy.h"
 #include "shard/records.pb.h"
 #include "shard/state/log_entry.h"
+#include "shard/transaction/lock_table.h"
 
 namespace waybill::shard {
 
@@ -59,6 +60,10 @@ class Catalog {
   std::uint64_t get_confirmed_term() const { return std::max(confirmed_term_, unlogged_term_); }
   // The primary's confirmed term while its log entry is pending. Zero withdraws it.
   void set_unlogged_confirmation(std::uint64_t term);
+
+  // Like fences, the locks of transactions decide which requests must wait.
+  const LockTable& get_locks() const { return locks_; }
+  LockTable& get_locks() { return locks_; }
 
   // Returns the keys of `incarnation` whose requests must wait, or null.
   const KeyInterval* find_fence(IncarnationId incarnation, bool is_write) const;
@@ -109,6 +114,7 @@ class Catalog {
   std::optional<Collection> moved_collection_;
   std::set<IncarnationId> paused_incarnations_;
   const KeyInterval all_keys_;
+  LockTable locks_;
   Condition changed_;
   Gauge& lost_collection_count_;
 };

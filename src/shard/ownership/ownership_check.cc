@@ -52,6 +52,9 @@ Verdict check_request(const Catalog& catalog, const messages::RequestHeader& hea
     return is_router_ahead ? Verdict::behind : Verdict::misrouted;
   }
   if (!collection->lost.empty() && is_lost(collection->lost, access)) return Verdict::lost;
+  const LockTable& locks = catalog.get_locks();
+  if (!locks.empty() && !access.ignores_locks && locks.is_blocked(*collection->schema, access))
+    return Verdict::locked;
   return Verdict::serve;
 }
 
@@ -97,11 +100,11 @@ Step<Result<const Collection*>> OwnershipCheck::admit_request(const messages::Re
 }
 
 const Collection* OwnershipCheck::try_admit_request(const messages::RequestHeader& header,
-                                                    const KeyAccess& access) const {
-  if (runtime_.should_force_slow_path() ||
-      check_request(catalog_, header, access) != Verdict::serve) {
-    return nullptr;
-  }
+                                                    const KeyAccess& access,
+                                                    bool has_waited) const {
+  if (runtime_.should_force_slow_path()) return nullptr;
+  const Verdict verdict = check_request(catalog_, header, access);
+  if (verdict != Verdict::serve && !(verdict == Verdict::locked && has_waited)) return nullptr;
   return catalog_.find_latest_collection(IncarnationId{header.incarnation()});
 }
 
@@ -131,8 +134,21 @@ Task<Result<const Collection*>> OwnershipCheck::wait_for_admission(
     if (catalog_.has_anticipated_move()) WAYBILL_PROBE(runtime_, "shard_move_anticipated");
     queue_durations_.record_duration(runtime_.get_monotonic_time() - start_time);
   }
+  if (verdict == Verdict::locked) co_return co_await admit_after_locks(header, access, deadline);
   if (verdict != Verdict::serve) co_return describe_refusal(verdict, header);
   co_return catalog_.find_latest_collection(IncarnationId{header.incarnation()});
+}
+
+Task<Result<const Collection*>> OwnershipCheck::admit_after_locks(
+    const messages::RequestHeader& header, const KeyAccess& access, MonotonicTime deadline) {
+  const IncarnationId incarnation{header.incarnation()};
+  const std::shared_ptr<const Schema> schema = catalog_.find_latest_collection(incarnation)->schema;
+  CO_RETURN_IF_ERROR(co_await catalog_.get_locks().wait_until_unblocked(
+      *schema, access, options_.transaction_lock_delay,
+      header.skips_queue() ? MonotonicTime::min() : deadline));
+  if (const Collection* collection = try_admit_request(header, access, /*has_waited=*/true))
+    co_return collection;
+  co_return co_await admit_request(header, access, deadline);
 }
 
 Error OwnershipCheck::describe_refusal(Verdict verdict, const messages::RequestHeader& header) {

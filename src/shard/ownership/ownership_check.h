@@ -22,6 +22,8 @@ struct KeyAccess {
   bool is_write = false;
   // A follower may not have applied a re-keying, so it never serves a higher version.
   bool is_follower = false;
+  // The caller handles the locks of transactions itself.
+  bool ignores_locks = false;
 };
 
 bool is_owned(const IntervalSet& owned, const KeyAccess& access);
@@ -34,7 +36,8 @@ enum class Verdict : std::uint8_t {
   behind,
   fenced,
   misrouted,
-  lost
+  lost,
+  locked
 };
 
 // The version and ownership check.
@@ -53,8 +56,9 @@ class OwnershipCheck {
   Step<Result<const Collection*>> admit_request(const messages::RequestHeader& header,
                                                 const KeyAccess& access, MonotonicTime deadline);
   // The two halves of admit_request. The first returns null unless the request may be served now.
+  // Directly after wait_for_admission, `has_waited` ignores the transactions prepared since.
   const Collection* try_admit_request(const messages::RequestHeader& header,
-                                      const KeyAccess& access) const;
+                                      const KeyAccess& access, bool has_waited = false) const;
   Task<Result<const Collection*>> wait_for_admission(const messages::RequestHeader& header,
                                                      const KeyAccess& access,
                                                      MonotonicTime deadline);
@@ -64,6 +68,9 @@ class OwnershipCheck {
   replication::Urgency select_write_urgency();
 
  private:
+  Task<Result<const Collection*>> admit_after_locks(const messages::RequestHeader& header,
+                                                    const KeyAccess& access,
+                                                    MonotonicTime deadline);
   Error describe_refusal(Verdict verdict, const messages::RequestHeader& header);
 
   Runtime& runtime_;

@@ -172,6 +172,25 @@ void add_answers(ReadContext& context, Documents& documents, Reply& reply) {
 
 }  // namespace
 
+Task<Result<Reply>> make_get_reply(ReadContext& context,
+                                   std::shared_ptr<const messages::GetRequest> request,
+                                   std::span<const storage::Value> stored) {
+  Documents documents(stored.begin(), stored.end());
+  const query::QueryContext query_context =
+      messages::make_query_context(context.runtime, request->let_variables());
+  std::optional<Result<Documents>> answers;
+  if (!is_selection_large(context.options, *request, documents))
+    answers = try_compute_answers(*request, query_context, documents);
+  if (answers) {
+    CO_ASSIGN_OR_RETURN(documents, *std::move(answers));
+  } else {
+    CO_RETURN_IF_ERROR(co_await select_in_background(context, request, query_context, documents));
+  }
+  Reply reply;
+  add_answers(context, documents, reply);
+  co_return reply;
+}
+
 rpc::CallTask get_documents(GetCall& call, ReadContext& context) {
   const messages::GetRequest& request = call.get_request();
   const messages::RequestHeader& header = request.header();

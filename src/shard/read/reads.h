@@ -48,6 +48,11 @@ struct ReadContext : StoreContext {
 using GetCall = rpc::TypedCall<messages::GetRequest, messages::GetReply>;
 rpc::CallTask get_documents(GetCall& call, ReadContext& context);
 
+// Filters and projects the `stored` documents of the request's first keys.
+Task<Result<rpc::SharedReply<messages::GetReply>>> make_get_reply(
+    ReadContext& context, std::shared_ptr<const messages::GetRequest> request,
+    std::span<const storage::Value> stored);
+
 Task<Result<rpc::SharedReply<messages::ScanReply>>> scan_documents(ReadContext& context,
                                                                    messages::ScanRequest& request);
 

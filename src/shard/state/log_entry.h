@@ -53,6 +53,8 @@ struct Mutation {
   std::string change_record;
   // The entry's fragments hold this mutation, so its own payload omits it.
   bool is_in_fragments = false;
+  // With a change_record: the document that it replaces, for snapshots. It is not logged.
+  storage::Value old_document;
 };
 
 // Returns the number of bytes that `mutation` adds to a payload.

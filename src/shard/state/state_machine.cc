@@ -152,6 +152,7 @@ Task<Status> StateMachine::load_state() {
   context_.shard_key_cache.clear();
   context_.runtime.get_hybrid_clock().observe_time(context_.store.get_applied_position().time);
 
+  CO_RETURN_IF_ERROR(co_await listener_.load_transactions());
   co_return co_await load_catalog(context_);
 }
 
@@ -184,6 +185,7 @@ Task<Status> StateMachine::resolve_and_apply(replication::LogPosition position) 
 }
 
 Status StateMachine::apply_mutations(const replication::LogPosition& position, bool is_standby) {
+  RETURN_IF_ERROR(listener_.observe_entry(mutations_, position.time));
   RETURN_IF_ERROR(context_.catalog.apply_mutations(mutations_));
   if (!context_.shard_key_cache.empty()) {
     for (const Mutation& mutation : mutations_) update_shard_key_cache(context_, mutation);

@@ -19,6 +19,10 @@ class StateMachine final : public replication::StateMachine {
     virtual void stop_primary_tasks() = 0;
     // Receives each entry that this member appended as primary, just before it is applied.
     virtual void observe_commit(std::span<const Mutation> mutations) = 0;
+    // These two are called in every role: before the catalog is loaded, and just before each entry
+    // is applied.
+    virtual Task<Status> load_transactions() = 0;
+    virtual Status observe_entry(std::span<const Mutation> mutations, HybridTime time) = 0;
 
    protected:
     ~Listener() = default;

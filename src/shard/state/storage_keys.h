@@ -16,6 +16,7 @@
 //   "r" incarnation session_length session record_id          RetryRecord
 //   "s" incarnation                               messages.CollectionStatistics (segments)
 //   "s" incarnation term slot                     inserts and deletes since; see count_journal.h
+//   "t" ...                                       see transaction/transaction_keys.h
 //
 // `layout` is 0 under the shard key {_id: 1} and 1 under any other, so that re-keying can build the
 // new layout beside the old one. Keys that start with "c" form the catalog, which is also in

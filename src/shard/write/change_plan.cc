@@ -212,6 +212,7 @@ class ChangePlanner {
       mutation.operand = patch->encode_patch(*change_.old_document);
     }
     if (is_client_write) {
+      mutation.old_document = change_.old_document;
       mutation.change_record =
           encode_change_record(schema_, mutation, change_.old_document,
                                update ? &update->fields : nullptr, patch ? &*patch : nullptr);

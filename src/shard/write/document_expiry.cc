@@ -12,8 +12,9 @@ struct ExpiryPass {
   std::string filter;
 };
 
-// Deletes the matches that are owned and not fenced; a later pass, here or on the recipient of a
-// migration, finds the others. Returns false if the slice was full before the last match.
+// Deletes the matches that are owned, and neither fenced nor locked; a later pass, here or on the
+// recipient of a migration, finds the others. Returns false if the slice was full before the last
+// match.
 Result<bool> delete_matches(DocumentWriter& document_writer, WriteBatch& write_batch,
                             const ExpiryPass& pass, const MatchBatch& batch,
                             std::uint64_t shard_version) {
@@ -29,6 +30,7 @@ Result<bool> delete_matches(DocumentWriter& document_writer, WriteBatch& write_b
   const auto stage_removal = [&](const auto& match) -> Status {
     const auto& [key, document] = match;
     if (fence != nullptr && fence->contains(key)) return {};
+    if (catalog.get_locks().find_holder(pass.schema->make_document_key(key)) != nullptr) return {};
     return document_writer.stage_document_write(write_batch, *collection, {key, document, nullptr});
   };
   ASSIGN_OR_RETURN(const auto next,

@@ -124,6 +124,12 @@ Status accept_write(WriteBatch& write_batch, const Collection& collection, const
             collection.owned.contains(change.key),
         "a client's write to {} reached the unowned key 0x{} at shard_version={}", schema.name,
         to_hex(change.key), collection.record.shard_version());
+  LogContext& context = write_batch.get_context();
+  if (LockTable& locks = context.catalog.get_locks();
+      !locks.empty() && input.rules.put_kind == MutationKind::put) {
+    RETURN_IF_ERROR(
+        locks.check_mutations(write.plan.mutations, context.options.transaction_lock_delay));
+  }
   if (!write.effect.upserted_key.empty()) {
     RETURN_IF_ERROR(check_absent(write_batch, schema, change.key, change.new_document));
     RETURN_IF_ERROR(Status(write.plan_status));

@@ -66,6 +66,7 @@ class DocumentWriter {
     return state_.result_budget.track_value(std::move(result));
   }
 
+  FragmentRegistry& get_fragment_registry() { return state_.fragments; }
   // See FragmentRegistry::run_cleanup.
   Task<> run_cleanup(LogContext& context) { return state_.fragments.run_cleanup(context); }
 

@@ -91,7 +91,8 @@ Result<WriteCommand::Blocker> WriteCommand::try_step(const KeyAccess& access, St
   }
   std::optional<messages::RequestHeader> adopted_header;
   const Collection* collection =
-      context_.ownership_check.try_admit_request(select_header(access, adopted_header), access);
+      context_.ownership_check.try_admit_request(select_header(access, adopted_header), access,
+                                                 /*has_waited=*/awaited == Blocker::admission);
   if (collection == nullptr) return Blocker::admission;
   key_version_ = collection->schema->key_version;
   Result<bool> has_run = run_session_step(*collection, step);

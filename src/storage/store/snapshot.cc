@@ -7,7 +7,23 @@
 
 namespace waybill::storage {
 
+struct Snapshot::Overrides {
+  Memtable changes;
+  Snapshot state;
+};
+
+Snapshot Snapshot::with_overrides(Memtable changes) const {
+  Snapshot result = *this;
+  result.overrides_ = std::make_shared<const Overrides>(std::move(changes), *this);
+  result.position_.term = 0;
+  return result;
+}
+
 Result<Value> Snapshot::get(std::string_view key, ReadMode mode) const {
+  if (overrides_) {
+    if (auto value = overrides_->changes.find(key)) return *std::move(value);
+    return overrides_->state.get(key, mode);
+  }
   if (auto value = cached_values_.find(key)) return *std::move(value);
   if (auto value = active_.find(key)) return *std::move(value);
   if (auto value = frozen_.find(key)) return *std::move(value);
@@ -34,6 +50,12 @@ Status Snapshot::visit_range(const KeyRange& range, Direction direction, const V
   CHECK(mode != ReadMode::sizes || policy == CachePolicy::bypass,
         "a scan of sizes has no values to cache");
   if (range.is_empty()) return {};
+  if (overrides_) {
+    const auto visit_state = [&](const KeyRange& part, const Visitor& next) {
+      return overrides_->state.visit_range(part, direction, next, mode, policy);
+    };
+    return overrides_->changes.visit_merged(range, direction, std::cref(visit_state), visitor);
+  }
   return mode == ReadMode::memory_only ? visit_inline(range, direction, visitor, policy)
                                        : visit_merged(range, direction, visitor, mode, policy);
 }

@@ -68,6 +68,9 @@ class Snapshot {
   // Returns a hash of the keys and values in `range`, equal for equal content on any engine.
   Result<std::uint64_t> compute_digest(const KeyRange& range = {}) const;
 
+  // Returns this state with `changes` on top. Its position has term 0, so it equals no applied one.
+  Snapshot with_overrides(Memtable changes) const;
+
   // False if a write-back has ended between the two.
   bool has_same_base(const Snapshot& other) const { return base_ == other.base_; }
   // Returns about the most memory of memtables that this holds and `later` does not.
@@ -81,6 +84,10 @@ class Snapshot {
   Status visit_merged(const KeyRange& range, Direction direction, const Visitor& visitor,
                       ReadMode mode, CachePolicy policy) const;
 
+  // Of with_overrides, which replace the reads of the other members.
+  struct Overrides;
+
+  std::shared_ptr<const Overrides> overrides_;
   AppliedPosition position_;
   // `active_` overrides `frozen_`, which overrides `base_`.
   Memtable active_;

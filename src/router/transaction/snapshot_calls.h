@@ -1,0 +1,39 @@
+#pragma once
+
+// A command's calls to shards while Context::transaction is set.
+
+#include <string_view>
+
+#include "base/identifiers.h"
+#include "base/result.h"
+#include "runtime/task.h"
+
+namespace waybill::messages {
+class GetReply;
+class GetRequest;
+class ScanReply;
+class ScanRequest;
+class SnapshotContext;
+class TransactionWriteRequest;
+}  // namespace waybill::messages
+
+namespace waybill::router {
+
+class Dispatcher;
+struct Context;
+
+// Fails if the snapshot may lack a write that `shard` had acknowledged before it began.
+Task<Status> fill_snapshot_context(Context& context, ShardId shard,
+                                   std::string_view collection_name,
+                                   messages::SnapshotContext& snapshot);
+
+// Each takes the place of Dispatcher::call_for_read.
+Task<Result<messages::GetReply>> read_snapshot(Context& context, Dispatcher& dispatcher,
+                                               ShardId shard, const messages::GetRequest& read);
+Task<Result<messages::ScanReply>> read_snapshot(Context& context, Dispatcher& dispatcher,
+                                                ShardId shard, const messages::ScanRequest& read);
+
+// For a name that has no collection now. Fails unless it had none at the snapshot's time.
+Task<Status> check_absent_in_snapshot(Context& context, std::string_view collection_name);
+
+}  // namespace waybill::router

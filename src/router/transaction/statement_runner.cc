@@ -1,0 +1,174 @@
+#include <absl/cleanup/cleanup.h>
+
+#include "messages/config_methods.h"
+#include "messages/transaction_id.h"
+#include "router/commands/command_table.h"
+#include "router/dispatch/config_calls.h"
+#include "router/transaction/recovery_token.h"
+#include "router/transaction/session_transaction.h"
+#include "router/transaction/transaction_commands.h"
+
+namespace waybill::router {
+namespace {
+
+using State = Transaction::State;
+
+// A router that has just started does not know the cluster's version yet.
+Task<Status> wait_for_shards(Context& context) {
+  ShardDirectory& shards = context.services.shards;
+  if (shards.is_loaded()) co_return Status();
+  CO_RETURN_IF_ERROR(co_await shards.reload_shards(context.get_deadline()));
+  co_return check_transaction_options(context);
+}
+
+// Later reads name only the time of this snapshot, so no shard may be left out.
+Task<Status> open_all_shards(Context& context) {
+  Services& services = context.services;
+  messages::ListShardsRequest request;
+  request.set_is_linearizable(true);
+  CO_ASSIGN_OR_RETURN(
+      const messages::ListShardsReply list,
+      co_await call_config(context, messages::config_methods::list_shards, request));
+  services.shards.install_shards(list);
+  std::vector<ShardId> shards;
+  for (const messages::ShardRecord& shard : list.shards()) shards.push_back(ShardId{shard.id()});
+  CO_RETURN_IF_ERROR(co_await services.transactions->get_snapshot_opener().open_shards(
+      std::move(shards), context.get_deadline()));
+  co_return Status();
+}
+
+Task<Status> open_snapshot(Context& context, Transaction& transaction) {
+  Services& services = context.services;
+  const TransactionFields& fields = context.request.transaction;
+  const HybridClock& clock = services.runtime.get_hybrid_clock();
+  if (fields.at_time) {
+    if (*fields.at_time > clock.get_time())
+      co_await services.shards.synchronize_clock(context.get_deadline());
+    if (*fields.at_time > clock.get_time()) {
+      co_return make_error(ErrorCode::invalid_options,
+                           "readConcern.atClusterTime={} s is later than the cluster time",
+                           get_seconds(*fields.at_time));
+    }
+    transaction.snapshot_time = *fields.at_time;
+    co_return Status();
+  }
+  if (fields.has_autocommit) {
+    transaction.opened_shard_ids =
+        co_await services.transactions->get_snapshot_opener().open_available_shards(
+            context.get_deadline());
+    // No shard has the identifier zero, and an empty list would stand for all.
+    if (transaction.opened_shard_ids.empty()) transaction.opened_shard_ids.push_back(0);
+  } else {
+    CO_RETURN_IF_ERROR(co_await open_all_shards(context));
+  }
+  transaction.snapshot_time = clock.get_time();
+  co_return Status();
+}
+
+// Drivers expect the time inside `cursor`, if the reply has one.
+void append_snapshot_reply(document::Builder& reply, DocumentView fields, HybridTime time) {
+  const document::Field first = fields.get_first_field();
+  const bool has_cursor = first.name == "cursor";
+  if (has_cursor) reply.begin_document("cursor");
+  reply.append_fields(has_cursor ? first.value.as_document() : fields)
+      .append_timestamp("atClusterTime", to_underlying(time));
+  if (has_cursor) reply.end_nested();
+}
+
+Task<Status> run_snapshot_read(Context& context) {
+  context.transaction = std::make_shared<Transaction>(context.services.runtime);
+  CO_RETURN_IF_ERROR(co_await open_snapshot(context, *context.transaction));
+  document::Builder frame = std::exchange(context.reply, {});
+  CO_RETURN_IF_ERROR(co_await context.command->handler(context));
+  const std::string fields = std::exchange(context.reply, std::move(frame)).finish();
+  append_snapshot_reply(context.reply, DocumentView(fields), context.transaction->snapshot_time);
+  context.operation_time = context.transaction->snapshot_time;
+  co_return Status();
+}
+
+Result<std::shared_ptr<Transaction>> select_transaction(Context& context) {
+  TransactionRegistry& registry = *context.services.transactions;
+  const std::int64_t number = *context.request.transaction_number;
+  TransactionRegistry::SessionKey session = make_session_key(context);
+  std::shared_ptr<Transaction> last = registry.find_transaction(session);
+  if (last && number < last->number) {
+    return make_error(ErrorCode::transaction_too_old,
+                      "txnNumber={} is below {}, which the session has used since", number,
+                      last->number);
+  }
+  const bool is_known = last && number == last->number;
+  if (!context.request.transaction.is_start) {
+    if (is_known) return last;
+    return make_error(ErrorCode::no_such_transaction,
+                      "this router has not started a transaction with txnNumber={}", number);
+  }
+  // A driver repeats a first statement that was refused for overload.
+  if (is_known && (last->state != State::aborted || last->has_answer)) {
+    return make_error(ErrorCode::conflicting_operation_in_progress,
+                      "the transaction with txnNumber={} has already been started", number);
+  }
+  return registry.start_transaction(std::move(session), number);
+}
+
+Status check_active(const Transaction& transaction) {
+  if (transaction.state == State::active) return {};
+  if (transaction.state == State::aborted) return make_aborted_error(transaction);
+  if (transaction.state == State::committed) return make_committed_error(transaction.number);
+  return make_error(ErrorCode::conflicting_operation_in_progress,
+                    "the transaction with txnNumber={} is being committed", transaction.number);
+}
+
+Task<Status> execute_statement(Context& context, Transaction& transaction) {
+  if (context.request.transaction.is_start) {
+    CO_RETURN_IF_ERROR(co_await open_snapshot(context, transaction));
+    transaction.id = messages::TransactionId{transaction.snapshot_time,
+                                             context.services.runtime.generate_random(),
+                                             transaction.number, encode_session(context)}
+                         .encode();
+  } else {
+    // Shedding a transaction that has begun would prolong its locks.
+    context.admission.call_count = 1;
+  }
+  co_return co_await context.command->handler(context);
+}
+
+Task<Status> run_statement(Context& context) {
+  TransactionRegistry& registry = *context.services.transactions;
+  CO_ASSIGN_OR_RETURN(context.transaction, select_transaction(context));
+  const std::shared_ptr<Transaction> transaction = context.transaction;
+  absl::Cleanup abort_if_interrupted = [&] {
+    registry.abort_transaction(*transaction, "by an interrupted statement");
+  };
+  const Mutex::Lock lock = co_await transaction->mutex.lock();
+  CO_RETURN_IF_ERROR(check_active(*transaction));
+  Status status = co_await execute_statement(context, *transaction);
+  std::move(abort_if_interrupted).Cancel();
+  if (!status.ok()) {
+    registry.abort_transaction(*transaction, "by the error " + get_code_name(status.error().code));
+    // None of its writes will ever take effect.
+    status.error().outcome_unknown = false;
+    co_return status;
+  }
+  transaction->has_answer = true;
+  RecoveryToken::make(*transaction).append_to_reply(context.reply);
+  context.operation_time = transaction->snapshot_time;
+  co_return status;
+}
+
+}  // namespace
+
+Task<Status> run_in_snapshot(Context& context) {
+  CO_RETURN_IF_ERROR(co_await wait_for_shards(context));
+  if (ends_transaction(context.command->name)) co_return co_await context.command->handler(context);
+  if (context.request.transaction.has_autocommit) co_return co_await run_statement(context);
+  co_return co_await run_snapshot_read(context);
+}
+
+Status continue_snapshot(Context& context, const std::shared_ptr<Transaction>& origin) {
+  if (!context.transaction && origin && origin->id.empty()) context.transaction = origin;
+  if (context.transaction == origin) return {};
+  return make_error(ErrorCode{50740},
+                    "a getMore must be in the transaction that opened its cursor, and in no other");
+}
+
+}  // namespace waybill::router

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/hybrid_clock.h"
+#include "messages/transaction.pb.h"
+#include "runtime/condition.h"
+
+namespace waybill::router {
+
+// What the commands of one transaction share on its router. Without an `id`, it is the snapshot of
+// one read and of its cursor.
+struct Transaction {
+  enum class State : std::uint8_t {
+    active,
+    // The commit has been sent, and only the coordinator knows the outcome.
+    committing,
+    committed,
+    // This router never sends its commit.
+    aborted,
+  };
+
+  explicit Transaction(Runtime& runtime) : mutex(runtime) {}
+
+  // An encoded messages::TransactionId, once the snapshot has been opened.
+  std::string id;
+  std::int64_t number = 0;
+  State state = State::active;
+  // Completes "has been aborted".
+  std::string abort_cause;
+  // When it is aborted if it is active, and otherwise forgotten.
+  MonotonicTime expiry_time;
+  // Held by each of its commands.
+  Mutex mutex;
+  // A statement has succeeded.
+  bool has_answer = false;
+
+  HybridTime snapshot_time{};
+  // See messages::SnapshotContext.
+  std::vector<std::uint32_t> opened_shard_ids;
+  // Had no collection at snapshot_time.
+  std::set<std::string, std::less<>> absent_names;
+
+  // Were sent a write, and so may hold locks.
+  std::set<ShardId> written_shards;
+  // Have changed documents. The first is the coordinator.
+  std::vector<messages::Participant> participants;
+  HybridTime commit_time{};
+};
+
+}  // namespace waybill::router

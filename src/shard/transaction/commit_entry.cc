@@ -1,0 +1,131 @@
+#include "shard/transaction/commit_entry.h"
+
+#include "shard/statistics/statistics.h"
+#include "shard/transaction/transaction_keys.h"
+#include "shard/write/document_writer.h"
+
+namespace waybill::shard {
+namespace {
+
+// What a commit's plan depends on. Background jobs share it.
+struct CommitInput {
+  std::vector<WriteSet::Write> writes;
+  // Parallel to `writes`. Null omits the write.
+  std::vector<std::shared_ptr<const Schema>> schemas;
+};
+
+struct CommitPlan {
+  std::vector<Mutation> mutations;
+  // Of `mutations`, if they exceed a log entry.
+  std::vector<storage::Value> fragments;
+};
+
+std::string_view get_document_key(const Schema& schema, const WriteSet::Write& write) {
+  return std::string_view(write.storage_key).substr(schema.document_prefix.size());
+}
+
+std::vector<std::shared_ptr<const Schema>> find_schemas(const Catalog& catalog,
+                                                        std::span<const WriteSet::Write> writes) {
+  std::vector<std::shared_ptr<const Schema>> schemas;
+  schemas.reserve(writes.size());
+  for (const WriteSet::Write& write : writes) {
+    const Collection* collection =
+        catalog.find_collection(split_key(document_tag, write.storage_key).incarnation);
+    const bool is_owned = collection != nullptr &&
+                          write.storage_key.starts_with(collection->schema->document_prefix) &&
+                          collection->owned.contains(get_document_key(*collection->schema, write));
+    const bool is_change = write.old_document || write.new_document;
+    schemas.push_back(is_owned && is_change ? collection->schema : nullptr);
+  }
+  return schemas;
+}
+
+Result<CommitPlan> plan_commit(const CommitInput& input, PlanLimits limits) {
+  limits.is_on_loop = false;
+  CommitPlan plan;
+  std::size_t payload_bytes = 0;
+  for (std::size_t index = 0; index < input.writes.size(); ++index) {
+    if (!input.schemas[index]) continue;
+    const Schema& schema = *input.schemas[index];
+    const WriteSet::Write& write = input.writes[index];
+    const DocumentChange change{get_document_key(schema, write), write.old_document,
+                                write.new_document, write.is_replacement};
+    ChangePlan changed;
+    RETURN_IF_ERROR(plan_change(schema, change, {.is_checked = false}, limits, changed));
+    for (Mutation& mutation : changed.mutations) {
+      payload_bytes += get_encoded_size(mutation);
+      plan.mutations.push_back(std::move(mutation));
+    }
+  }
+  if (payload_bytes > limits.slice_bytes)
+    plan.fragments = encode_fragments(plan.mutations, limits.slice_bytes);
+  return plan;
+}
+
+Size get_size(const storage::Value& document) {
+  return document ? Size{static_cast<std::int64_t>(document->size()), 1} : Size();
+}
+
+// Returns the number of changed documents.
+std::uint32_t count_changes(Statistics& statistics, const CommitInput& input) {
+  std::uint32_t change_count = 0;
+  for (std::size_t index = 0; index < input.writes.size(); ++index) {
+    const std::shared_ptr<const Schema>& schema = input.schemas[index];
+    if (!schema) continue;
+    const WriteSet::Write& write = input.writes[index];
+    const std::string_view key = get_document_key(*schema, write);
+    statistics.record_operation(schema->incarnation, key);
+    statistics.record_size_change(schema->incarnation, key,
+                                  get_size(write.new_document) - get_size(write.old_document));
+    ++change_count;
+  }
+  return change_count;
+}
+
+}  // namespace
+
+Task<Status> append_commit_entry(TransactionContext& context, WriteBatch& write_batch,
+                                 CommitMarker marker, std::vector<WriteSet::Write> writes,
+                                 const CommitRecordStager& stage_records) {
+  std::size_t byte_count = 0;
+  for (const WriteSet::Write& write : writes) {
+    byte_count += write.storage_key.size() + get_document_bytes(write.old_document) +
+                  get_document_bytes(write.new_document);
+  }
+  const auto input = std::make_shared<CommitInput>(std::move(writes));
+  for (bool is_appended = false; !is_appended;) {
+    input->schemas = find_schemas(context.catalog, input->writes);
+    auto make_plan = [input, limits = PlanLimits(context.options)] {
+      return plan_commit(*input, limits);
+    };
+    CO_ASSIGN_OR_RETURN(CommitPlan plan,
+                        co_await run_evaluation(context, byte_count, std::move(make_plan)));
+    std::optional<LoggedFragments> fragments;
+    if (!plan.fragments.empty()) {
+      WAYBILL_PROBE(context.runtime, "transaction_committed_in_fragments");
+      fragments.emplace(context, context.document_writer.get_fragment_registry());
+      CO_RETURN_IF_ERROR(co_await fragments->commit_fragments(std::move(plan.fragments)));
+    }
+    if (write_batch.lacks_capacity()) CO_RETURN_IF_ERROR(co_await write_batch.wait_for_capacity());
+    const WriteBatch::Step step = [&]() -> Status {
+      if (find_schemas(context.catalog, input->writes) != input->schemas) return {};
+      if (marker.commit_time() == 0)
+        marker.set_commit_time(to_underlying(context.replica.fix_next_entry_time()));
+      write_batch.put(std::string(commit_marker_key), marker.SerializeAsString(),
+                      MutationKind::put_uncached);
+      stage_records(HybridTime{marker.commit_time()},
+                    count_changes(context.read_context.statistics, *input));
+      if (fragments) {
+        fragments->stage_mutations(write_batch, plan.mutations);
+      } else {
+        for (Mutation& mutation : plan.mutations) write_batch.stage_mutation(std::move(mutation));
+      }
+      is_appended = true;
+      return {};
+    };
+    CO_RETURN_IF_ERROR(co_await write_batch.run_step(step));
+  }
+  co_return Status();
+}
+
+}  // namespace waybill::shard

@@ -1,0 +1,78 @@
+#include <absl/cleanup/cleanup.h>
+
+#include "shard/transaction/snapshot_reader.h"
+#include "shard/transaction/statements.h"
+
+namespace waybill::shard {
+
+Task<Result<messages::OpenSnapshotReply>> open_snapshot(TransactionContext& context) {
+  CO_ASSIGN_OR_RETURN(const replication::Term term, context.replica.check_primary());
+  context.history.keep_recording();
+  messages::OpenSnapshotReply reply;
+  reply.set_applied_time(to_underlying(context.replica.get_applied_time()));
+  CO_RETURN_IF_ERROR(co_await context.replica.confirm_primary(
+      term, get_request_deadline(context.runtime), replication::Urgency::immediate));
+  co_return reply;
+}
+
+Task<Status> check_absent_name(TransactionContext& context,
+                               const messages::CheckAbsentNameRequest& request) {
+  CO_RETURN_IF_ERROR(co_await open_snapshot(context));
+  co_return context.history.check_absent_name(HybridTime{request.snapshot_time()}, request.name());
+}
+
+Task<Result<rpc::SharedReply<messages::GetReply>>> get_snapshot_documents(
+    TransactionContext& context, messages::SnapshotGetRequest& request) {
+  const auto read =
+      std::make_shared<const messages::GetRequest>(std::move(*request.mutable_read()));
+  SnapshotReader reader(context, request.context(), read->header());
+  CO_RETURN_IF_ERROR(co_await reader.open());
+  // A request without keys only checks the router's table.
+  if (read->keys().empty()) CO_RETURN_IF_ERROR(co_await reader.admit_access(KeyAccess()));
+  std::vector<storage::Value> documents;
+  std::size_t byte_count = 0;
+  for (const std::string& key : read->keys()) {
+    CO_ASSIGN_OR_RETURN(storage::Value document, co_await reader.read_document(key));
+    byte_count += get_document_bytes(documents.emplace_back(std::move(document)));
+    if (documents.size() == context.options.slice_documents ||
+        byte_count >= work_sizes::batch_bytes)
+      break;
+    co_await yield_if_needed(context.runtime);
+  }
+  CO_ASSIGN_OR_RETURN(rpc::SharedReply<messages::GetReply> reply,
+                      co_await make_get_reply(context.read_context, read, documents));
+  reply.message.set_operation_time(to_underlying(reader.get_time()));
+  co_return reply;
+}
+
+Task<Result<rpc::SharedReply<messages::ScanReply>>> scan_snapshot_documents(
+    TransactionContext& context, messages::SnapshotScanRequest& request) {
+  messages::ScanRequest& scan = *request.mutable_read();
+  const std::vector<KeyInterval> intervals = decode_intervals(scan.intervals());
+  const KeyAccess access{.intervals = intervals, .restrict_to_owned = scan.restrict_to_owned()};
+  SnapshotReader reader(context, request.context(), scan.header());
+  CO_RETURN_IF_ERROR(co_await reader.open());
+  CO_ASSIGN_OR_RETURN(ScanSnapshots::Entry view, co_await reader.build_view(access));
+  const std::shared_ptr<const Schema> schema =
+      context.catalog.find_collection(IncarnationId{scan.header().incarnation()})->schema;
+
+  ScanSnapshots& snapshots = context.read_context.scan_snapshots;
+  const std::uint64_t snapshot_id = snapshots.add_entry(std::move(view));
+  if (snapshot_id == 0)
+    co_return make_error(ErrorCode::overloaded, "{} scans are open", ScanSnapshots::max_count);
+  const absl::Cleanup release_view = [&] { snapshots.release_entry(snapshot_id); };
+  scan.set_snapshot_id(snapshot_id);
+  CO_ASSIGN_OR_RETURN(rpc::SharedReply<messages::ScanReply> reply,
+                      co_await scan_documents(context.read_context, scan));
+  // A scan that has waited may have been planned with an index that the view lacks.
+  const Collection* collection = context.catalog.find_collection(schema->incarnation);
+  if (collection == nullptr)
+    co_return make_error(ErrorCode::snapshot_unavailable, "{} was dropped", schema->name);
+  CO_RETURN_IF_ERROR(context.history.check_readable(request.context(), *schema, {}));
+  reply.message.set_operation_time(to_underlying(reader.get_time()));
+  // Every batch reads the same state, so no document moves between them.
+  if (reply.message.has_next_position()) reply.message.mutable_next_position()->clear_log_time();
+  co_return reply;
+}
+
+}  // namespace waybill::shard

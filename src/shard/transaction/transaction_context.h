@@ -1,0 +1,34 @@
+#pragma once
+
+#include "query/work_budget.h"
+#include "runtime/executor.h"
+#include "shard/read/reads.h"
+#include "shard/transaction/transaction_table.h"
+#include "shard/transaction/version_history.h"
+
+namespace waybill::shard {
+
+class DocumentWriter;
+
+// What the statements and commits of transactions use.
+struct TransactionContext : LogContext {
+  ReadContext& read_context;
+  DocumentWriter& document_writer;
+  VersionHistory& history;
+  TransactionTable& transactions;
+};
+
+// Returns the result of `job`, which owns its input of `byte_count` bytes and may run twice. It
+// runs on the loop, unless that input is large or its expressions exceed a quantum.
+template <typename Job>
+Task<std::invoke_result_t<Job&>> run_evaluation(StoreContext& context, std::size_t byte_count,
+                                                Job job) {
+  if (byte_count < context.options.large_document_bytes) {
+    const query::WorkBudget budget(Scheduler::get_quantum());
+    std::invoke_result_t<Job&> result = job();
+    if (!query::WorkBudget::is_exhausted()) co_return std::move(result);
+  }
+  co_return co_await run_in_background(context.runtime, ThreadPool::compute, std::move(job));
+}
+
+}  // namespace waybill::shard

@@ -1,0 +1,101 @@
+#include "shard/transaction/transaction_service.h"
+
+#include "messages/transaction_methods.h"
+#include "shard/execution/request_gate.h"
+#include "shard/transaction/record_expiry.h"
+#include "shard/transaction/statements.h"
+
+namespace waybill::shard {
+namespace {
+
+namespace methods = messages::transaction_methods;
+
+Task<Result<messages::TransactionAcknowledgement>> acknowledge(Task<Status> operation) {
+  CO_RETURN_IF_ERROR(co_await operation);
+  co_return messages::TransactionAcknowledgement();
+}
+
+}  // namespace
+
+TransactionService::TransactionService(LogContext& log_context, ReadContext& read_context,
+                                       DocumentWriter& document_writer, rpc::Client& client)
+    : history_(log_context.runtime, log_context),
+      transactions_(log_context.runtime, log_context),
+      context_{log_context, read_context, document_writer, history_, transactions_},
+      peers_(log_context, client),
+      coordinator_(log_context.runtime, context_, peers_),
+      participant_(log_context.runtime, context_, peers_),
+      primary_tasks_(log_context.runtime, WorkClass::maintenance) {
+  register_handlers(read_context.server);
+}
+
+template <typename Request, typename Reply>
+Task<Result<Reply>> TransactionService::serve_statement(const Request& request,
+                                                        Task<Result<Reply>> handler) {
+  RequestGate::Permit permit;
+  CO_RETURN_IF_ERROR(co_await context_.read_context.request_gate.admit_request(request, permit));
+  co_return co_await handler;
+}
+
+void TransactionService::register_handlers(rpc::Server& server) {
+  server.register_handler(methods::open_snapshot,
+                          [this](auto&& /*request*/) { return open_snapshot(context_); });
+  server.register_handler(methods::check_absent_name, [this](auto&& request) {
+    return acknowledge(check_absent_name(context_, request));
+  });
+  server.register_handler(methods::get_documents, [this](auto&& request) {
+    return this->serve_statement(request.read(), get_snapshot_documents(context_, request));
+  });
+  server.register_handler(methods::scan_documents, [this](auto&& request) {
+    return this->serve_statement(request.read(), scan_snapshot_documents(context_, request));
+  });
+  server.register_handler(methods::write_documents, [this](auto&& request) {
+    return this->serve_statement(request.write(), write_transaction_documents(context_, request));
+  });
+  server.register_handler(methods::commit_transaction, [this](auto&& request) {
+    return coordinator_.commit_transaction(request);
+  });
+  server.register_handler(methods::resolve_transaction, [this](auto&& request) {
+    return coordinator_.resolve_transaction(request);
+  });
+  server.register_handler(methods::prepare_transaction, [this](auto&& request) {
+    return acknowledge(participant_.prepare_transaction(request));
+  });
+  server.register_handler(methods::finish_transaction, [this](auto&& request) {
+    return acknowledge(participant_.finish_transaction(request));
+  });
+}
+
+Status TransactionService::apply_entry(std::span<const Mutation> mutations, HybridTime time) {
+  VersionHistory::CommitOrigin origin{time};
+  for (const Mutation& mutation : mutations) {
+    if (mutation.key == commit_marker_key) {
+      ASSIGN_OR_RETURN(const auto marker, parse_record<CommitMarker>(*mutation.value));
+      origin = {HybridTime{marker.commit_time()}, marker.coordinator_shard_id()};
+      CHECK(origin.coordinator_shard_id == 0 ? origin.time == time : origin.time < time,
+            "commit_time={} is in an entry of time={}", marker.commit_time(), to_underlying(time));
+      transactions_.apply_commit(marker.transaction_id(), origin.time);
+    } else if (mutation.key.starts_with(prepared_tag)) {
+      RETURN_IF_ERROR(transactions_.apply_prepared_part(mutation));
+    } else {
+      break;
+    }
+  }
+  return history_.is_recording() ? history_.record_entry(mutations, time, origin) : Status();
+}
+
+void TransactionService::start_primary_tasks() {
+  coordinator_.start_tasks();
+  participant_.start_tasks();
+  primary_tasks_.spawn(run_transaction_record_expiry(context_));
+}
+
+void TransactionService::stop_primary_tasks() {
+  primary_tasks_.cancel_all();
+  coordinator_.stop_tasks();
+  participant_.stop_tasks();
+  history_.clear();
+  transactions_.handle_step_down();
+}
+
+}  // namespace waybill::shard

@@ -1,0 +1,316 @@
+#include "shard/transaction/version_history.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "runtime/executor.h"
+#include "shard/index/index_entry.h"
+#include "storage/store/sorted_run.h"
+
+namespace waybill::shard {
+namespace {
+
+constexpr Duration eviction_interval = 250ms;
+// An undo is kept for a scan's next batch, or for a transaction's next scan.
+constexpr Duration undo_idle_timeout = 1s;
+constexpr std::size_t max_undo_count = 256;
+// The most versions that one call visits.
+constexpr std::uint64_t max_visited_count = 2048;
+// Of a Version, its allocations and its slot in the hash table.
+constexpr std::size_t version_overhead_bytes = 192;
+
+Status check_coordinator(const messages::SnapshotContext& snapshot, std::uint32_t shard_id) {
+  const auto& opened_ids = snapshot.opened_shard_ids();
+  if (shard_id == 0 || opened_ids.empty() || std::ranges::count(opened_ids, shard_id) > 0)
+    return {};
+  return make_error(
+      ErrorCode::snapshot_unavailable,
+      "the shard with id={} did not answer when the snapshot began, and has committed "
+      "a write that may precede it",
+      shard_id);
+}
+
+bool have_same_schema(const CollectionRecord& left, const CollectionRecord& right) {
+  return left.metadata().key_version() == right.metadata().key_version() &&
+         left.metadata().index_version() == right.metadata().index_version() &&
+         left.building_index_ids_size() == right.building_index_ids_size() &&
+         left.has_current_keys() == right.has_current_keys() &&
+         left.lost_ranges().SerializeAsString() == right.lost_ranges().SerializeAsString();
+}
+
+}  // namespace
+
+void VersionHistory::keep_recording() {
+  use_time_ = context_.runtime.get_scheduler().get_recent_time();
+  if (std::exchange(is_recording_, true)) return;
+  horizon_ = context_.replica.get_applied_time();
+  tasks_.spawn(run_eviction(), WorkClass::maintenance);
+}
+
+void VersionHistory::clear() {
+  tasks_.cancel_all();
+  if (!std::exchange(is_recording_, false)) return;
+  first_number_ = get_end_number();
+  byte_count_ = 0;
+  catalog_events_.clear();
+  destroy_in_background(context_.runtime,
+                        std::tuple(std::exchange(versions_, {}), std::exchange(last_numbers_, {}),
+                                   std::exchange(undos_, {})));
+}
+
+Status VersionHistory::record_entry(std::span<const Mutation> mutations, HybridTime entry_time,
+                                    CommitOrigin origin) {
+  const MonotonicTime now = context_.runtime.get_scheduler().get_recent_time();
+  const Version common{.origin = origin, .entry_time = entry_time, .record_time = now};
+  // A write logs its index entries directly before its document.
+  std::size_t first_entry_index = 0;
+  for (std::size_t index = 0; index < mutations.size(); ++index) {
+    const Mutation& mutation = mutations[index];
+    if (mutation.kind != MutationKind::remove_range && mutation.key.starts_with(index_tag))
+      continue;
+    if (!mutation.change_record.empty()) {
+      record_document(mutations.subspan(first_entry_index, index - first_entry_index), mutation,
+                      common);
+    } else if (mutation.key.starts_with(collection_tag)) {
+      RETURN_IF_ERROR(record_collection(mutation, {.time = entry_time, .record_time = now}));
+    } else if (mutation.kind == MutationKind::put_uncached &&
+               mutation.key.starts_with(owned_interval_tag)) {
+      record_ownership(mutation, {.time = entry_time, .record_time = now});
+    }
+    first_entry_index = index + 1;
+  }
+  const std::uint64_t max_bytes =
+      std::max(context_.store.get_cache_bytes() / 8, context_.options.min_version_history_bytes);
+  while (byte_count_ > max_bytes) evict_first_version();
+  return {};
+}
+
+void VersionHistory::add_version(Version version) {
+  byte_count_ += version_overhead_bytes + version.key.size() +
+                 (version.previous_value ? version.previous_value->size() : 0);
+  versions_.push_back(std::move(version));
+}
+
+void VersionHistory::record_document(std::span<const Mutation> index_entries,
+                                     const Mutation& mutation, const Version& common) {
+  storage::Value entry_value;
+  const auto add_entry = [&](std::string_view key, bool is_removal) {
+    if (is_removal && !entry_value) {
+      // The byte of the layout precedes the document key.
+      entry_value = storage::make_value(
+          make_index_entry_value(split_key(document_tag, mutation.key).suffix.size() - 1));
+    }
+    Version version = common;
+    version.key = key;
+    if (is_removal) version.previous_value = entry_value;
+    add_version(std::move(version));
+  };
+  for (const Mutation& entry : index_entries) {
+    if (entry.kind != MutationKind::put_run) {
+      add_entry(entry.key, entry.value == nullptr);
+      continue;
+    }
+    for (std::string_view rest = *entry.value; !rest.empty();) {
+      const storage::SortedRun::Entry item = storage::SortedRun::load_entry(rest.data());
+      add_entry(item.key, item.is_removal());
+      rest.remove_prefix(storage::SortedRun::get_encoded_size(item));
+    }
+  }
+  Version version = common;
+  version.key = mutation.key;
+  version.previous_value = mutation.old_document;
+  version.previous_number =
+      std::exchange(last_numbers_[compute_checksum(mutation.key)], get_end_number());
+  add_version(std::move(version));
+}
+
+Status VersionHistory::record_collection(const Mutation& mutation, CatalogEvent event) {
+  ASSIGN_OR_RETURN(const auto record, parse_record<CollectionRecord>(*mutation.value));
+  event.incarnation = split_key(collection_tag, mutation.key).incarnation;
+  const Collection* collection = context_.catalog.find_collection(event.incarnation);
+  if (collection == nullptr) {
+    catalog_events_.push_back(std::move(event));
+    return {};
+  }
+  if (have_same_schema(collection->record, record)) return {};
+  event.kind = CatalogEvent::Kind::schema_change;
+  catalog_events_.push_back(event);
+  if (record.metadata().name() == collection->schema->name) return {};
+  event.kind = CatalogEvent::Kind::name_end;
+  event.name = collection->schema->name;
+  catalog_events_.push_back(std::move(event));
+  return {};
+}
+
+void VersionHistory::record_ownership(const Mutation& mutation, CatalogEvent event) {
+  const auto [incarnation, min] = split_key(owned_interval_tag, mutation.key);
+  const Collection* collection = context_.catalog.find_collection(incarnation);
+  // The ranges of a new collection are empty.
+  if (collection == nullptr) return;
+  event.kind = CatalogEvent::Kind::range_arrival;
+  event.incarnation = incarnation;
+  const std::array stored{KeyInterval{std::string(min), *mutation.value}};
+  for (KeyInterval& interval :
+       document::subtract_interval_sets(stored, collection->owned.intersect(stored))) {
+    event.interval = std::move(interval);
+    catalog_events_.push_back(event);
+  }
+}
+
+void VersionHistory::evict_first_version() {
+  const Version& version = versions_.front();
+  horizon_ = std::max(horizon_, version.entry_time);
+  byte_count_ -= version_overhead_bytes + version.key.size() +
+                 (version.previous_value ? version.previous_value->size() : 0);
+  if (version.key.starts_with(document_tag)) {
+    const auto last = last_numbers_.find(compute_checksum(version.key));
+    if (last->second == first_number_) last_numbers_.erase(last);
+  }
+  versions_.pop_front();
+  ++first_number_;
+}
+
+void VersionHistory::evict_undos(MonotonicTime min_use_time) {
+  std::vector<Undo> evicted;
+  std::erase_if(undos_, [&](auto& entry) {
+    const bool is_evicted = entry.second.use_time < min_use_time || entry.first.first < horizon_;
+    if (is_evicted && entry.second.changes.get_byte_count() > context_.options.slice_bytes)
+      evicted.push_back(entry.second);
+    return is_evicted;
+  });
+  if (!evicted.empty()) destroy_in_background(context_.runtime, std::move(evicted));
+}
+
+Task<> VersionHistory::run_eviction() {
+  Runtime& runtime = context_.runtime;
+  while (true) {
+    const auto charge = context_.store.charge_memory(byte_count_);
+    co_await sleep_for(runtime, eviction_interval);
+    const MonotonicTime now = runtime.get_monotonic_time();
+    const MonotonicTime window_start = now - context_.options.snapshot_window;
+    const auto is_expired = [&](MonotonicTime time) {
+      return time < window_start || use_time_ < window_start;
+    };
+    while (!versions_.empty() && is_expired(versions_.front().record_time)) {
+      evict_first_version();
+      co_await yield_if_needed(runtime);
+    }
+    while (!catalog_events_.empty() && is_expired(catalog_events_.front().record_time)) {
+      horizon_ = std::max(horizon_, catalog_events_.front().time);
+      catalog_events_.pop_front();
+    }
+    evict_undos(now - undo_idle_timeout);
+    if (use_time_ >= window_start) continue;
+    undos_.clear();
+    last_numbers_ = {};
+    is_recording_ = false;
+    co_return;
+  }
+}
+
+Status VersionHistory::check_horizon(HybridTime time) const {
+  if (is_recording_ && time >= horizon_) return {};
+  WAYBILL_PROBE(context_.runtime, "snapshot_too_old");
+  return make_error(ErrorCode::snapshot_too_old,
+                    "the primary of {} has the previous versions only from {} s on, and the "
+                    "snapshot is of {} s; it has changed, or they exceeded their memory or age",
+                    context_.replica.get_replica_set().name(), get_seconds(horizon_),
+                    get_seconds(time));
+}
+
+Status VersionHistory::check_readable(const messages::SnapshotContext& snapshot,
+                                      const Schema& schema,
+                                      std::span<const KeyInterval> intervals) const {
+  const HybridTime time{snapshot.snapshot_time()};
+  RETURN_IF_ERROR(check_horizon(time));
+  for (const CatalogEvent& event : catalog_events_ | std::views::reverse) {
+    if (event.time <= time) break;
+    if (event.incarnation != schema.incarnation) continue;
+    if (event.kind == CatalogEvent::Kind::creation && snapshot.was_collection_absent()) continue;
+    const bool is_arrival = event.kind == CatalogEvent::Kind::range_arrival;
+    const auto overlaps = [&](const KeyInterval& other) { return event.interval.overlaps(other); };
+    if (is_arrival && std::ranges::none_of(intervals, overlaps)) continue;
+    WAYBILL_PROBE(context_.runtime, "snapshot_preceded_catalog_change");
+    return make_error(ErrorCode::snapshot_unavailable, "{} {} after the snapshot began",
+                      schema.name,
+                      is_arrival ? "had a range moved" : "was created, renamed or redefined");
+  }
+  return {};
+}
+
+Status VersionHistory::check_absent_name(HybridTime time, std::string_view name) const {
+  RETURN_IF_ERROR(check_horizon(time));
+  for (const CatalogEvent& event : catalog_events_ | std::views::reverse) {
+    if (event.time <= time) break;
+    if (event.kind != CatalogEvent::Kind::name_end || event.name != name) continue;
+    return make_error(ErrorCode::snapshot_unavailable,
+                      "{} was dropped or renamed after the snapshot began", name);
+  }
+  return {};
+}
+
+VersionHistory::VersionNumber VersionHistory::find_first_number(HybridTime time) const {
+  return first_number_ +
+         (std::ranges::upper_bound(versions_, time, {}, &Version::entry_time) - versions_.begin());
+}
+
+const VersionHistory::Version* VersionHistory::find_first_version(
+    HybridTime time, std::string_view storage_key) const {
+  const auto last = last_numbers_.find(compute_checksum(storage_key));
+  if (last == last_numbers_.end()) return nullptr;
+  const Version* first = nullptr;
+  for (VersionNumber number = last->second; number >= first_number_;) {
+    const Version& version = versions_[number - first_number_];
+    if (version.entry_time <= time) break;
+    if (version.origin.time > time && version.key == storage_key) first = &version;
+    number = version.previous_number;
+  }
+  return first;
+}
+
+bool VersionHistory::may_be_changed_after(HybridTime time, const storage::KeyRange& range) const {
+  const VersionNumber first_number = find_first_number(time);
+  if (get_end_number() - first_number > max_visited_count) return true;
+  return std::ranges::any_of(versions_ | std::views::drop(first_number - first_number_),
+                             [&](const Version& version) { return range.contains(version.key); });
+}
+
+Result<std::optional<storage::Value>> VersionHistory::find_document(
+    const messages::SnapshotContext& snapshot, std::string_view storage_key) const {
+  const Version* version = find_first_version(HybridTime{snapshot.snapshot_time()}, storage_key);
+  if (version == nullptr) return std::nullopt;
+  RETURN_IF_ERROR(check_coordinator(snapshot, version->origin.coordinator_shard_id));
+  WAYBILL_PROBE(context_.runtime, "snapshot_read_previous_version");
+  return std::optional(version->previous_value);
+}
+
+Result<std::optional<storage::Memtable>> VersionHistory::build_undo(
+    const messages::SnapshotContext& snapshot, IncarnationId incarnation) {
+  const HybridTime time{snapshot.snapshot_time()};
+  const MonotonicTime now = context_.runtime.get_scheduler().get_recent_time();
+  if (undos_.size() >= max_undo_count && !undos_.contains({time, incarnation})) {
+    const auto get_use_time = [](const auto& entry) { return entry.second.use_time; };
+    undos_.erase(std::ranges::min_element(undos_, {}, get_use_time));
+  }
+  Undo& undo = undos_[{time, incarnation}];
+  undo.use_time = now;
+  undo.next_number = std::max(undo.next_number, find_first_number(time));
+  const VersionNumber end_number = std::min(get_end_number(), undo.next_number + max_visited_count);
+  for (; undo.next_number < end_number; ++undo.next_number) {
+    const Version& version = versions_[undo.next_number - first_number_];
+    // The tags of documents and of index entries have one size.
+    if (version.origin.time <= time ||
+        split_key(document_tag, version.key).incarnation != incarnation ||
+        undo.changes.find(version.key)) {
+      continue;
+    }
+    undo.changes.put(version.key, version.previous_value, {});
+    undo.coordinator_shard_ids.insert(version.origin.coordinator_shard_id);
+  }
+  if (end_number < get_end_number()) return std::nullopt;
+  for (const std::uint32_t shard_id : undo.coordinator_shard_ids)
+    RETURN_IF_ERROR(check_coordinator(snapshot, shard_id));
+  return std::optional(undo.changes);
+}
+
+}  // namespace waybill::shard

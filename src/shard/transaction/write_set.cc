@@ -1,0 +1,62 @@
+#include "shard/transaction/write_set.h"
+
+#include "shard/conversions.h"
+#include "shard/transaction/transaction_records.pb.h"
+
+namespace waybill::shard {
+
+Result<std::vector<WriteSet::Write>> WriteSet::decode(std::string_view bytes) {
+  ASSIGN_OR_RETURN(WriteSetRecord record, parse_record<WriteSetRecord>(bytes));
+  std::vector<Write> writes;
+  writes.reserve(record.writes_size());
+  for (WriteSetRecord::Write& write : *record.mutable_writes()) {
+    writes.push_back({.storage_key = std::move(*write.mutable_storage_key()),
+                      .is_replacement = write.is_replacement()});
+    if (!write.document().empty())
+      writes.back().new_document = storage::make_value(std::move(*write.mutable_document()));
+  }
+  return writes;
+}
+
+std::string WriteSet::encode(std::span<const Write> writes) {
+  WriteSetRecord record;
+  for (const Write& write : writes) {
+    WriteSetRecord::Write& encoded = *record.add_writes();
+    encoded.set_storage_key(write.storage_key);
+    if (write.new_document) encoded.set_document(*write.new_document);
+    encoded.set_is_replacement(write.is_replacement);
+  }
+  return record.SerializeAsString();
+}
+
+std::optional<storage::Value> WriteSet::find_document(std::string_view storage_key) const {
+  const auto found = write_indexes_.find(storage_key);
+  if (found == write_indexes_.end()) return std::nullopt;
+  return writes_[found->second].new_document;
+}
+
+bool WriteSet::has_write_in(const storage::KeyRange& range) const {
+  const auto first = write_indexes_.lower_bound(range.begin);
+  return first != write_indexes_.end() && range.is_below_end(first->first);
+}
+
+void WriteSet::add_write(Write write, std::span<const Mutation> index_entries) {
+  for (const Mutation& entry : index_entries) {
+    if (!changes_.find(entry.key)) byte_count_ += entry.key.size();
+    changes_.put(entry.key, entry.value, {});
+  }
+  changes_.put(write.storage_key, write.new_document, {});
+  byte_count_ += get_document_bytes(write.new_document);
+  const auto [found, is_new] = write_indexes_.try_emplace(write.storage_key, writes_.size());
+  if (is_new) {
+    byte_count_ += write.storage_key.size();
+    writes_.push_back(std::move(write));
+    return;
+  }
+  Write& earlier = writes_[found->second];
+  byte_count_ -= get_document_bytes(earlier.new_document);
+  earlier.is_replacement |= write.is_replacement || !earlier.new_document;
+  earlier.new_document = std::move(write.new_document);
+}
+
+}  // namespace waybill::shard

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <map>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "shard/state/log_entry.h"
+#include "storage/store/memtable.h"
+
+namespace waybill::shard {
+
+// One transaction's uncommitted writes on one shard. It holds the locks of their keys, so the
+// applied state has each old_document until the commit.
+class WriteSet {
+ public:
+  // The net change of one document. A null value is an absent document.
+  struct Write {
+    std::string storage_key;
+    storage::Value old_document;
+    storage::Value new_document;
+    bool is_replacement = false;
+  };
+
+  // Returns the writes of an encoded WriteSetRecord, without their old documents.
+  static Result<std::vector<Write>> decode(std::string_view bytes);
+  // Returns a WriteSetRecord.
+  static std::string encode(std::span<const Write> writes);
+
+  bool empty() const { return writes_.empty(); }
+  // In the order of each document's first write.
+  const std::vector<Write>& get_writes() const { return writes_; }
+  // The documents and index entries that differ from the applied state.
+  const storage::Memtable& get_changes() const { return changes_; }
+  // Of the new documents, and of all keys.
+  std::size_t get_byte_count() const { return byte_count_; }
+  // Returns nullopt unless the document has been written.
+  std::optional<storage::Value> find_document(std::string_view storage_key) const;
+  bool has_write_in(const storage::KeyRange& range) const;
+
+  // `write.old_document` is the transaction's last version, and `index_entries` are their changes.
+  void add_write(Write write, std::span<const Mutation> index_entries);
+
+ private:
+  std::vector<Write> writes_;
+  std::map<std::string, std::size_t, std::less<>> write_indexes_;
+  storage::Memtable changes_;
+  std::size_t byte_count_ = 0;
+};
+
+inline std::size_t get_document_bytes(const storage::Value& document) {
+  return document ? document->size() : 0;
+}
+
+}  // namespace waybill::shard
