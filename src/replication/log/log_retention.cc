@@ -145,7 +145,13 @@ Task<bool> Log::condense_segment(LogIndex index) {
     if (condensed.error().code != ErrorCode::out_of_disk_space)
       WAYBILL_LOG(runtime_, warning, "segment_not_condensed", "{}", condensed.error().message);
   } else if (found == segments_.end() || !can_trim(*found, index)) {
-    pool_->dispose_file({condensed->get_path(directory_), 0});
+    // The next call writes the same path, so the removal cannot wait in the pool's queue. The next
+    // start deletes a copy that stays.
+    std::ignore = co_await run_in_background(
+        runtime_, ThreadPool::maintenance,
+        [&file_system = runtime_.get_file_system(), path = condensed->get_path(directory_)] {
+          return file_system.remove_path(path);
+        });
   } else {
     WAYBILL_PROBE(runtime_, "log_segment_condensed");
     while (segments_.front().last_index < original.last_index)

@@ -74,6 +74,36 @@ class LogTest : public ::testing::TestWithParam<bool> {
   std::shared_ptr<Log> log_;
 };
 
+TEST_P(LogTest, ADiscardedCondensedCopyIsGoneBeforeTheNextIsWritten) {
+  options_.is_omissible = [](std::string_view payload) { return payload.size() > 1000; };
+  ASSERT_TRUE(restart().ok());
+  LogIndex last_index = 0;
+  for (; !log_->exceeds_window(); last_index += 10) {
+    append_entries(last_index + 1, last_index + 10, 1);
+    wait_for_sync();
+  }
+  // A truncation that is pending when the copy is ready makes the log discard it.
+  auto& hung_pools = world_.get_host("host").hung_pools;
+  hung_pools = {ThreadPool::log, ThreadPool::bulk};
+  std::optional<bool> has_tried;
+  TaskGroup tasks(*runtime_);
+  tasks.spawn_inline(
+      task_internal::store_result(log_->condense_segment(last_index - 1), has_tried, nullptr));
+  append_entries(last_index, last_index + 50, 2);
+  world_.run_for(1s);
+  ASSERT_EQ(has_tried, true);
+  ASSERT_EQ(world_.get_probe_count("log_segment_condensed"), 0);
+
+  hung_pools = {ThreadPool::bulk};
+  wait_for_sync();
+  ASSERT_TRUE(runtime_->run_task(log_->condense_segment(last_index - 1)));
+  ASSERT_EQ(world_.get_probe_count("log_segment_condensed"), 1);
+  hung_pools.clear();
+  world_.run_for(1s);
+  const std::vector<std::string> names = *runtime_->get_file_system().list_directory(directory);
+  EXPECT_EQ(std::ranges::count_if(names, is_condensed_segment_name), 1);
+}
+
 INSTANTIATE_TEST_SUITE_P(DirectIo, LogTest, ::testing::Bool());
 
 TEST(RecordTest, HeaderAndPayloadEqualTheRecord) {
