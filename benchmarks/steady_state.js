@@ -77,6 +77,31 @@ async function sampleSpace(shard, member, shipments) {
 }
 
 /**
+ * Times a scan and an index build that read every document, on the files that the run has left.
+ * @param {LargeShard} shard
+ * @param {import('mongodb').Collection} shipments
+ */
+async function measureScans(shard, shipments) {
+  const members = [await shard.waitForPrimary('shard0')];
+  const measure = async (/** @type {() => Promise<unknown>} */ run) => {
+    const count = await shard.countDocuments();
+    const first = await sumCounters(shard, members);
+    await run();
+    const last = await sumCounters(shard, members);
+    const getMicroseconds = (/** @type {'timeMs' | 'cpuMs'} */ name) =>
+      (1000 * (last(name) - first(name))) / count;
+    return { time: getMicroseconds('timeMs'), cpu: getMicroseconds('cpuMs') };
+  };
+  const scan = await measure(() => shipments.countDocuments({ service: 'express' }));
+  const build = await measure(() => shipments.createIndex({ customer: 1 }));
+  return {
+    'Scan µs/document': scan.time,
+    'Its CPU': scan.cpu,
+    'Index build µs/document': build.time,
+  };
+}
+
+/**
  * @param {LargeShard} shard
  * @param {number} seed
  */
@@ -132,6 +157,7 @@ async function measureShard(shard, seed) {
     'Misses/operation': getChange('threadReadCount') / operationCount,
     'Disk bytes/write and member': getChange('writtenBytes') / writeCount / memberCount,
     ...space,
+    ...(await measureScans(shard, shipments)),
     'Stolen cores': getChange('stolenCpuMs') / memberCount / seconds / 1000,
   };
 }

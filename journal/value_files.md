@@ -107,7 +107,7 @@ expensive. The generator's vocabulary is small, so real documents may gain less.
 
 | Option | Verdict |
 |---|---|
-| RocksDB's blob files | See the results. Its garbage collection is tied to compactions and goes by age, so it rewrites cold documents as often as hot ones. It has no dictionary, and the simulator never runs it. |
+| RocksDB's blob files | Commit 3396d03. See the results. Its garbage collection is tied to compactions and goes by age, so it rewrites cold documents as often as hot ones. It has no dictionary, and the simulator never runs it. |
 | Using the operation log as the value log | It saves one write of each document. But the log holds patches, is in time order, and its retention would depend on garbage collection. |
 | Appending to an open value file across write-backs | Fewer small files. But a torn append touches the block of committed records, and a hard link would share a growing file. Collection merges small files instead. |
 | A separate manifest of value files | A second commit point |
