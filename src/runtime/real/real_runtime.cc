@@ -14,6 +14,13 @@
 #include "runtime/real/thread_executor.h"
 #include "runtime/real/thread_reactor.h"
 
+// Debian's RocksDB and OpenSSL are not instrumented, so ThreadSanitizer cannot see their atomic
+// operations. Only its runtime calls this.
+// NOLINTNEXTLINE(bugprone-reserved-identifier)
+extern "C" const char* __tsan_default_suppressions() {
+  return "race:rocksdb::\nmutex:rocksdb::\nrace:ASN1_STRING_\n";
+}
+
 namespace waybill {
 namespace {
 

@@ -33,11 +33,6 @@
 #include "storage/rocksdb/tombstone_limit.h"
 #include "storage/rocksdb/yielding_collector.h"
 
-#ifdef __SANITIZE_THREAD__
-// Debian's RocksDB is not instrumented, so ThreadSanitizer cannot see its atomic operations.
-extern "C" const char* __tsan_default_suppressions() { return "race:rocksdb::\nmutex:rocksdb::\n"; }
-#endif
-
 namespace waybill::storage {
 namespace {
 
