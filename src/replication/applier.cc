@@ -169,8 +169,7 @@ Task<Status> Applier::apply_slice() {
                       co_await logs_.get_active_log()->read_entries(applied_index + 1, last_index,
                                                                     max_slice_bytes));
   for (std::size_t offset = 0; offset < entries.size(); ++offset) {
-    // A primary has already loaded what its entries refer to.
-    if (!consensus_.is_primary() && offset % prefetched_entries == 0) {
+    if (offset % prefetched_entries == 0) {
       const std::size_t count = std::min(prefetched_entries, entries.size() - offset);
       if (count > 1) state_machine_.prefetch_entries(std::span(entries).subspan(offset, count));
     }

@@ -41,8 +41,8 @@ class Call : public ListHook<> {
 
   virtual const google::protobuf::MessageLite& get_reply_message() const = 0;
   virtual std::span<const SharedField> get_reply_fields() const = 0;
-  // Clears both messages, and keeps their memory.
-  virtual void clear_messages() = 0;
+  // Keeps the reply's memory. Parsing the next request clears the last one.
+  virtual void clear_reply() = 0;
 
   // Returns memory for the frame of `coroutine`.
   void* reserve_frame(std::size_t byte_count);
@@ -73,6 +73,7 @@ class Call : public ListHook<> {
   bool is_parsing = false;
   // Its reply has been sent, and its messages hold little memory.
   bool is_reusable = false;
+  bool was_request_shared = false;
   // Its share of the server's limit on large requests.
   std::optional<ScopedCount> large_request_charge;
 
@@ -88,7 +89,8 @@ class TypedCall final : public Call {
 
   Request& get_request() const { return static_cast<Request&>(*request_message); }
   // For a background job.
-  std::shared_ptr<Request> share_request() const {
+  std::shared_ptr<Request> share_request() {
+    was_request_shared = true;
     return std::static_pointer_cast<Request>(request_message);
   }
   // Empty when the handler starts, and sent if it succeeds.
@@ -96,8 +98,7 @@ class TypedCall final : public Call {
 
   const Reply& get_reply_message() const override { return reply_.message; }
   std::span<const SharedField> get_reply_fields() const override { return reply_.fields; }
-  void clear_messages() override {
-    get_request().Clear();
+  void clear_reply() override {
     reply_.message.Clear();
     reply_.fields.clear();
   }

@@ -7,7 +7,8 @@ namespace {
 constexpr std::size_t max_idle_call_count = 1024;
 
 // True if no background job has the request, and all that such jobs did precedes the return.
-bool owns_request(const Call& call) {
+bool owns_request(Call& call) {
+  if (!std::exchange(call.was_request_shared, false)) return true;
   if (call.request_message.use_count() > 1) return false;
   // use_count is a relaxed load, and the destructor of a copy synchronizes with those of the jobs.
   std::ignore = std::shared_ptr(call.request_message);
@@ -47,7 +48,7 @@ void CallPool::release_call(Call& call) {
   call.large_request_charge.reset();
   std::vector<std::unique_ptr<Call>>& idle_calls = call.pool->idle_calls_;
   if (!call.is_reusable || idle_calls.size() == max_idle_call_count || !owns_request(call)) return;
-  call.clear_messages();
+  call.clear_reply();
   idle_calls.push_back(std::move(released));
 }
 

@@ -24,7 +24,7 @@ class CallPool {
   const MethodDescriptor& get_method() const { return method_; }
   const Handler& get_handler() const { return handler_; }
 
-  // Returns a call with empty messages, which must be passed to release_call.
+  // Returns a call with an empty reply, which must be passed to release_call.
   Call& acquire_call();
   // Unlinks `call` and cancels its coroutine.
   static void release_call(Call& call);

@@ -14,6 +14,17 @@ constexpr std::size_t request_overhead_bytes = kibibyte;
 constexpr std::size_t max_reused_message_bytes = 8 * kibibyte;
 // The data of more previewed requests would not stay in the CPU's cache.
 constexpr std::size_t max_batched_count = 32;
+// About as many point requests as a queue starts in one quantum.
+constexpr std::size_t max_queue_preview_count = 12;
+
+// Returns false if the call has no preview.
+bool preview_call(const Call& call) {
+  const auto& preview_request = call.pool->get_handler().preview_request;
+  if (!preview_request || call.work_class != WorkClass::point || call.byte_count > fragment_bytes)
+    return false;
+  preview_request(call);
+  return true;
+}
 
 Status parse_request(std::string_view body, google::protobuf::MessageLite& message) {
   if (parse_body(body, message)) return {};
@@ -221,12 +232,7 @@ class Server::Connection final : ServerConnection::Dispatcher,
     queue.calls.insert_queued_call(call);
     ++server_.queued_counts_[work_class];
     queue.byte_count += call.byte_count;
-    const auto& preview_request = pool->get_handler().preview_request;
-    if (preview_request && assembled == nullptr && work_class == WorkClass::point &&
-        !queue.has_task) {
-      preview_request(call);
-      server_.add_to_batch(*this);
-    }
+    if (!queue.has_task && preview_call(call)) server_.add_to_batch(*this);
     return {};
   }
 
@@ -287,15 +293,28 @@ class Server::Connection final : ServerConnection::Dispatcher,
   Task<> serve_queue(WorkClass work_class) {
     co_await TurnAwaiter<&Scheduler::wake_last>(runtime_.get_scheduler());
     Queue& queue = queues_[work_class];
+    std::size_t previewed_count = 0;
     while (!queue.calls.empty()) {
       if (transport_.is_output_blocked(work_class)) {
         co_await drained_.wait();
         continue;
       }
+      if (previewed_count == 0) previewed_count = preview_first_calls(queue);
+      --previewed_count;
       start_first_call(queue);
       if (!queue.calls.empty()) co_await yield_if_needed(runtime_);
     }
     queue.has_task = false;
+  }
+
+  // Returns the number of calls that it has considered.
+  static std::size_t preview_first_calls(const Queue& queue) {
+    std::size_t count = 0;
+    for (const Call& call : queue.calls) {
+      preview_call(call);
+      if (++count == max_queue_preview_count) break;
+    }
+    return count;
   }
 
   void start_requests() override {

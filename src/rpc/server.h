@@ -54,9 +54,9 @@ class Server final : Call::Owner {
   // For a frequent method: `handler` is callable as CallTask(TypedCall<Request, Reply>&), and so
   // needs no allocation for its messages or its frame.
   //
-  // `preview` sees the small requests that arrive together, on any connection, before the first of
-  // them starts, so that it can prefetch their data. It must have no other effect: it may see a
-  // request that never starts.
+  // `preview` sees the small requests that are about to start, from any connection, before the
+  // first of them does, so that it can prefetch their data. It must have no other effect: it may
+  // see a request twice, or one that never starts.
   template <typename Request, typename Reply, typename Handler>
   void register_call_handler(
       Method<Request, Reply> method, Handler handler,

@@ -102,7 +102,7 @@ void Log::append_entry(Entry entry) {
   last_position_ = entry.position;
   runtime_.get_hybrid_clock().observe_time(entry.position.time);
   cache_.append_entry(std::make_shared<const Entry>(std::move(entry)),
-                      runtime_.get_monotonic_time());
+                      runtime_.get_scheduler().get_recent_time());
 }
 
 Duration Log::get_age_after(LogIndex index) const {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "document/bson.h"
 #include "runtime/clock_verification.h"
 
 namespace waybill::shard {
@@ -60,6 +61,23 @@ TimeUses find_time_uses(const messages::WriteRequest& request) {
     }
   }
   return uses;
+}
+
+bool may_use_time(const messages::WriteRequest& request) {
+  // Only small texts are searched.
+  constexpr std::size_t max_bytes = 1024;
+  const auto may_have_variable = [](std::string_view bytes) {
+    return bytes.size() > max_bytes || bytes.find('$') != std::string_view::npos;
+  };
+  if (request.statements_size() != 1 || may_have_variable(request.let_variables())) return true;
+  const messages::Statement& statement = request.statements(0);
+  if (statement.kind() == messages::STATEMENT_KIND_INSERT) return false;
+  // Its `document` is not BSON.
+  if (statement.kind() == messages::STATEMENT_KIND_RECORD_VALUE) return true;
+  return statement.is_pipeline() || statement.document().size() > max_bytes ||
+         may_have_variable(statement.filter()) || may_have_variable(statement.array_filters()) ||
+         may_have_variable(statement.projection()) ||
+         !document::DocumentView(statement.document()).get("$currentDate").is_missing();
 }
 
 bool is_time_agreed(Runtime& runtime, const RequestHeader& header) {

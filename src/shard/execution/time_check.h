@@ -22,11 +22,13 @@ TimeUses find_time_uses(const messages::ScanRequest& request);
 TimeUses find_time_uses(const messages::LocateRequest& request);
 TimeUses find_time_uses(const messages::WriteRequest& request);
 
-// False if find_time_uses would certainly find nothing. It reads no BSON and no clock.
+// False if the request certainly uses no time. For a point request, that is cheaper to tell than
+// is_time_agreed.
 inline bool may_use_time(const messages::GetRequest& request) {
   return !request.filter().empty() || !request.projection().empty() ||
          !request.let_variables().empty();
 }
+bool may_use_time(const messages::WriteRequest& request);
 inline bool may_use_time(const auto& /*request*/) { return true; }
 
 // True if a request that has just arrived with `header` may use either time.

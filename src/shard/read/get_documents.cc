@@ -121,7 +121,7 @@ Task<Status> select_in_background(ReadContext& context,
 }
 
 // Takes the result of try_compute_answers, or else computes the answers in the background.
-Step<Status> finish_selection(ReadContext& context, const GetCall& call,
+Step<Status> finish_selection(ReadContext& context, GetCall& call,
                               const query::QueryContext& query_context,
                               std::optional<Result<Documents>> answers, Documents& documents) {
   if (!answers)
@@ -130,7 +130,7 @@ Step<Status> finish_selection(ReadContext& context, const GetCall& call,
   return Status();
 }
 
-Task<Status> select_on_io_thread(ReadContext& context, const GetCall& call, Executor& thread,
+Task<Status> select_on_io_thread(ReadContext& context, GetCall& call, Executor& thread,
                                  query::QueryContext query_context, Documents& documents) {
   WAYBILL_PROBE(context.runtime, "shard_selected_on_io_thread");
   auto select = [request = call.share_request(), query_context, documents] {
@@ -142,7 +142,7 @@ Task<Status> select_on_io_thread(ReadContext& context, const GetCall& call, Exec
 }
 
 // Replaces `documents` with the answers for the first of them.
-Step<Status> select_documents(ReadContext& context, const GetCall& call, Documents& documents) {
+Step<Status> select_documents(ReadContext& context, GetCall& call, Documents& documents) {
   const messages::GetRequest& request = call.get_request();
   if (request.filter().empty() && request.projection().empty()) return Status();
   const query::QueryContext query_context =

@@ -115,6 +115,15 @@ bool Overlay::take_entry(replication::LogIndex index, std::vector<Mutation>& mut
   return true;
 }
 
+bool Overlay::visit_next_keys(std::size_t entry_count,
+                              absl::FunctionRef<void(std::string_view key)> visitor) const {
+  auto mutation = mutations_.begin();
+  for (const SealedEntry& entry : entries_ | std::views::take(entry_count)) {
+    for (std::size_t count = 0; count < entry.mutation_count; ++count) visitor(mutation++->key);
+  }
+  return !entries_.empty();
+}
+
 void Overlay::clear() {
   last_mutations_.clear();
   ordered_count_ = 0;

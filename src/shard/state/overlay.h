@@ -58,6 +58,10 @@ class Overlay {
   // Replaces `mutations` with those of the entry at `index`, and removes them. Returns false, and
   // changes nothing, unless this member sealed that entry.
   bool take_entry(replication::LogIndex index, std::vector<Mutation>& mutations);
+  // Visits the keys of the next `entry_count` entries for take_entry. Returns false if there is
+  // none.
+  bool visit_next_keys(std::size_t entry_count,
+                       absl::FunctionRef<void(std::string_view key)> visitor) const;
   void clear();
 
  private:

@@ -227,6 +227,12 @@ Task<Status> StateMachine::replay_entry(const replication::Entry& entry,
 
 void StateMachine::prefetch_entries(std::span<const replication::EntryPointer> entries) {
   storage::Store& store = context_.store;
+  // The primary has its entries' values, and only replaces the old ones.
+  const auto queue_replacement = [&](std::string_view key) {
+    store.queue_prefetch(key, storage::PrefetchTarget::entry);
+  };
+  if (context_.overlay.visit_next_keys(entries.size(), queue_replacement))
+    return store.run_prefetches();
   absl::InlinedVector<std::string_view, 64> patched_keys;
   for (const replication::EntryPointer& entry : entries) {
     if (entry->kind != replication::EntryKind::command) continue;
