@@ -22,8 +22,9 @@ constexpr std::size_t max_prefetch_count = 256;
 constexpr std::size_t max_reused_mutation_count = 256;
 constexpr std::size_t max_reused_mutation_bytes = 4 * kibibyte;
 
-// Takes the mutation's value.
+// Leaves the mutation without values, so that a reused one keeps none alive.
 void add_to_batch(storage::WriteBatch& batch, Mutation& mutation) {
+  mutation.old_document.reset();
   storage::Value value = std::move(mutation.value);
   if (mutation.kind == MutationKind::remove_range)
     return batch.remove_range({mutation.key, *value});
