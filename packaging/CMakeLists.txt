@@ -12,6 +12,8 @@ foreach(role config router shard spare)
   install(FILES "${CMAKE_CURRENT_BINARY_DIR}/waybill-${role}@.service"
     DESTINATION lib/systemd/system)
 endforeach()
+install(FILES waybill-archive.service waybill-backup.service waybill-backup.timer
+  DESTINATION lib/systemd/system)
 install(FILES waybill.sysusers DESTINATION lib/sysusers.d RENAME waybill.conf)
 install(FILES alerts.yml DESTINATION "${CMAKE_INSTALL_DATADIR}/waybill")
 install(DIRECTORY examples DESTINATION "${CMAKE_INSTALL_DATADIR}/waybill")

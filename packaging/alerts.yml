@@ -202,6 +202,14 @@ groups:
         annotations:
           summary: '{{ $labels.shard }} receives more requests than it can serve; see overload.md.'
 
+      # The metric restarts at 0 with its process, so this uses its earlier samples too.
+      - alert: WaybillNoRecentBackup
+        expr: time() - max(max_over_time(waybill_last_backup_timestamp_seconds[2d])) > 30 * 3600
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: 'The cluster has no backup of the last 30 hours; run `waybill backup`, and read the log of waybill-backup.service.'
+
       # These need `waybill archive --metrics-address`. WaybillNodeDown reports a stopped archiver.
       - alert: WaybillArchiveBehind
         expr: timestamp(waybill_archive_complete_timestamp_seconds) - waybill_archive_complete_timestamp_seconds > 10

@@ -9,112 +9,230 @@
 namespace waybill::backup {
 namespace {
 
+// The longest that members accept.
+constexpr Duration resumable_hold_duration = 10min;
+
 struct OwnedRange {
   storage::KeyRange stored_keys;
   RangeSummary* summary;
 };
 
-struct BackupJob {
-  Runtime& runtime;
-  ClusterSnapshot& snapshot;
-  const std::string& directory;
-  Progress& progress;
-  // A shard serves one file at a time, or many collections would queue in its I/O budget.
-  std::map<ShardId, Mutex>& shard_mutexes;
+// The ranges that go to one file.
+struct FileCopy {
+  ShardId shard;
+  std::size_t lane;
+  std::vector<OwnedRange> ranges;
+  DocumentFile* file;
 };
 
-Task<Status> copy_ranges(BackupJob job, ShardId shard, std::vector<OwnedRange> ranges,
-                         DocumentFile& file) {
-  const Mutex::Lock lock =
-      co_await job.shard_mutexes.try_emplace(shard, job.runtime).first->second.lock();
-  FileSystem& file_system = job.runtime.get_file_system();
-  CO_ASSIGN_OR_RETURN(DocumentWriter created,
-                      co_await run_in_background(job.runtime, ThreadPool::read,
-                                                 [&file_system, directory = job.directory, file] {
-                                                   return DocumentWriter::create(file_system,
-                                                                                 directory, file);
-                                                 }));
-  const auto writer = std::make_shared<DocumentWriter>(std::move(created));
-  for (OwnedRange& range : ranges) {
-    for (bool is_complete = false; !is_complete;) {
-      CO_ASSIGN_OR_RETURN(storage::ScanResult result,
-                          co_await job.snapshot.scan_shard(shard, range.stored_keys));
-      const std::size_t document_count = result.entries.size();
-      std::uint64_t byte_count = 0;
-      for (const storage::KeyValue& entry : result.entries) byte_count += entry.value.size();
-      CO_RETURN_IF_ERROR(co_await run_in_background(job.runtime, ThreadPool::read,
-                                                    [writer, entries = std::move(result.entries)] {
-                                                      std::vector<std::string_view> documents;
-                                                      documents.reserve(entries.size());
-                                                      for (const storage::KeyValue& entry : entries)
-                                                        documents.emplace_back(entry.value);
-                                                      return writer->append_documents(documents);
-                                                    }));
-      range.summary->set_document_bytes(range.summary->document_bytes() + byte_count);
-      job.progress.document_count += document_count;
-      job.progress.byte_count += byte_count;
-      is_complete = result.is_complete;
-      range.stored_keys = std::move(result.remaining_range);
+bool is_copied(const Manifest& manifest) {
+  return std::ranges::all_of(manifest.collections(), [](const CollectionBackup& collection) {
+    return std::ranges::none_of(collection.files(), &DocumentFile::has_resume_key);
+  });
+}
+
+// Deletes an interrupted backup. Its progress record goes last, so that this can be repeated.
+Status remove_files(FileSystem& file_system, const std::string& directory,
+                    const Manifest& manifest) {
+  for (const CollectionBackup& collection : manifest.collections()) {
+    for (const DocumentFile& file : collection.files())
+      RETURN_IF_ERROR(file_system.remove_path(directory + "/" + file.name()));
+  }
+  RETURN_IF_ERROR(file_system.sync_directory(directory));
+  return file_system.remove_path(get_progress_path(directory));
+}
+
+class BackupJob {
+ public:
+  BackupJob(ClusterAccess cluster, std::string directory, Progress& progress, bool is_resumable)
+      : runtime_(cluster.runtime),
+        file_system_(runtime_.get_file_system()),
+        snapshot_(cluster, is_resumable ? resumable_hold_duration : default_hold_duration),
+        directory_(std::move(directory)),
+        progress_path_(get_progress_path(directory_)),
+        progress_(progress),
+        is_resumable_(is_resumable) {}
+
+  Task<Result<Manifest>> run_steps() {
+    CO_ASSIGN_OR_RETURN(const bool is_resumed, co_await resume_backup());
+    if (!is_resumed) CO_RETURN_IF_ERROR(create_empty_directory(file_system_, directory_));
+    if (!is_resumed || !is_copied(manifest_)) {
+      const Status copied = co_await copy_cluster(is_resumed);
+      if (copied.ok() || !is_resumable_ || manifest_.time() == 0) co_await snapshot_.release();
+      CO_RETURN_IF_ERROR(copied);
     }
+    Manifest verified = manifest_;
+    const Status status = co_await verify_backup(runtime_, directory_, verified, progress_);
+    // A repeated command would only find the same damage.
+    if (!status.ok() && status.error().code == ErrorCode::corruption && is_resumable_)
+      std::ignore = remove_files(file_system_, directory_, manifest_);
+    CO_RETURN_IF_ERROR(status);
+    CO_RETURN_IF_ERROR(write_manifest(file_system_, directory_, manifest_));
+    CO_RETURN_IF_ERROR(file_system_.remove_path(progress_path_));
+    co_await snapshot_.report_backup(HybridTime{manifest_.time()});
+    co_return std::move(manifest_);
   }
-  file = writer->get_summary();
-  co_return co_await run_in_background(job.runtime, ThreadPool::read,
-                                       [writer] { return writer->sync(); });
-}
 
-// Adds the collection to `manifest`, and one task per owner to `copies`.
-Status plan_collection(BackupJob job, const config::Collection& collection, Manifest& manifest,
-                       std::vector<Task<Status>>& copies) {
-  CollectionBackup& backup = *manifest.add_collections();
-  const routing::CollectionMetadata& metadata = *backup.mutable_metadata() =
-      config::get_built_metadata(collection.record);
-  backup.set_is_balancing_disabled(collection.record.is_balancing_disabled());
-
-  ASSIGN_OR_RETURN(const auto schema, shard::Schema::compile(metadata));
-  std::map<ShardId, std::vector<OwnedRange>> ranges_by_owner;
-  collection.get_table().visit_ranges(
-      document::key_space_min, document::key_space_max, [&](const routing::RangeView& range) {
-        RangeSummary* summary = backup.add_ranges();
-        summary->set_min(std::string(range.min));
-        ranges_by_owner[range.shard].push_back(
-            {{schema->make_document_key(range.min), schema->make_document_key(range.max)},
-             summary});
-        return true;
-      });
-  for (auto& [owner, ranges] : ranges_by_owner) {
-    DocumentFile& file = *backup.add_files();
-    file.set_name(fmt::format("collection{}-shard{}.bson", metadata.incarnation(), owner));
-    copies.push_back(copy_ranges(job, owner, std::move(ranges), file));
+ private:
+  // Returns true if manifest_ is now that of an interrupted backup, which can be completed.
+  Task<Result<bool>> resume_backup() {
+    if (!is_resumable_) co_return false;
+    Manifest recorded;
+    const Status status = read_record(file_system_, progress_path_, recorded);
+    if (!status.ok() && status.error().code == ErrorCode::not_found) co_return false;
+    CO_RETURN_IF_ERROR(status);
+    bool is_usable = is_copied(recorded);
+    if (!is_usable) {
+      CO_ASSIGN_OR_RETURN(is_usable, co_await snapshot_.reacquire(recorded));
+    }
+    if (is_usable) {
+      progress_.notices.push_back(fmt::format("Continued the interrupted backup after {} MiB.",
+                                              count_bytes(recorded) / mebibyte));
+      manifest_ = std::move(recorded);
+      co_return true;
+    }
+    progress_.notices.emplace_back(
+        "The members no longer hold the cut of the interrupted backup, so it was replaced.");
+    CO_RETURN_IF_ERROR(remove_files(file_system_, directory_, recorded));
+    co_return false;
   }
-  return {};
-}
 
-Task<Result<Manifest>> copy_cluster(BackupJob job) {
-  job.progress.start_step("choosing a consistent cut");
-  CO_RETURN_IF_ERROR(co_await job.snapshot.acquire());
-  const config::Catalog& catalog = job.snapshot.get_catalog();
-  Manifest manifest;
-  manifest.set_time(to_underlying(job.snapshot.get_time()));
-  manifest.set_shard_count(catalog.shards.size());
-  manifest.set_config_set_id(job.snapshot.get_config_set_id());
-  manifest.set_cluster_uuid(job.snapshot.get_cluster_uuid());
-  const auto& last_entry_times = job.snapshot.get_last_entry_times();
-  manifest.mutable_last_entry_times()->insert(last_entry_times.begin(), last_entry_times.end());
-  for (const auto& [id, shard] : catalog.shards) *manifest.add_shards() = shard;
-  for (const auto& [name, database] : catalog.databases) manifest.add_database_names(name);
-  for (const auto& [name, user] : catalog.users) *manifest.add_users() = user;
-
-  std::vector<Task<Status>> copies;
-  for (const auto& [name, collection] : catalog.collections) {
-    const std::optional<std::string> name_in_cut = job.snapshot.find_name_in_cut(collection);
-    if (!name_in_cut) continue;
-    CO_RETURN_IF_ERROR(plan_collection(job, collection, manifest, copies));
-    manifest.mutable_collections()->rbegin()->mutable_metadata()->set_name(*name_in_cut);
+  Task<Status> copy_cluster(bool is_resumed) {
+    if (!is_resumed) {
+      progress_.start_step("choosing a consistent cut");
+      CO_RETURN_IF_ERROR(co_await snapshot_.acquire());
+      describe_cut();
+    }
+    std::vector<FileCopy> copies;
+    int index = 0;
+    for (const auto& [name, collection] : snapshot_.get_catalog().collections) {
+      const std::optional<std::string> name_in_cut = snapshot_.find_name_in_cut(collection);
+      if (!name_in_cut) continue;
+      if (!is_resumed) describe_collection(collection, *name_in_cut);
+      CO_RETURN_IF_ERROR(
+          plan_copies(collection, *manifest_.mutable_collections(index++), is_resumed, copies));
+    }
+    // Every shard gets its first lane before any gets a second.
+    std::ranges::stable_sort(copies, {}, &FileCopy::lane);
+    std::vector<Task<Status>> tasks;
+    for (FileCopy& copy : copies) {
+      if (copy.file->has_resume_key()) tasks.push_back(copy_file(std::move(copy)));
+    }
+    progress_.start_step("copying");
+    CO_RETURN_IF_ERROR(co_await save_record(runtime_, progress_path_, manifest_));
+    CO_RETURN_IF_ERROR(co_await run_with_checkpoints(
+        runtime_, run_in_parallel(runtime_, std::move(tasks)), progress_path_, manifest_));
+    co_return co_await save_record(runtime_, progress_path_, manifest_);
   }
-  job.progress.start_step("copying");
-  CO_RETURN_IF_ERROR(co_await run_in_parallel(job.runtime, std::move(copies)));
-  co_return manifest;
-}
+
+  void describe_cut() {
+    const config::Catalog& catalog = snapshot_.get_catalog();
+    manifest_.set_time(to_underlying(snapshot_.get_time()));
+    manifest_.set_shard_count(catalog.shards.size());
+    manifest_.set_config_set_id(snapshot_.get_config_set_id());
+    manifest_.set_cluster_uuid(snapshot_.get_cluster_uuid());
+    const auto& last_entry_times = snapshot_.get_last_entry_times();
+    manifest_.mutable_last_entry_times()->insert(last_entry_times.begin(), last_entry_times.end());
+    for (const auto& [id, shard] : catalog.shards) *manifest_.add_shards() = shard;
+    for (const auto& [name, database] : catalog.databases) manifest_.add_database_names(name);
+    for (const auto& [name, user] : catalog.users) *manifest_.add_users() = user;
+  }
+
+  void describe_collection(const config::Collection& collection, const std::string& name) {
+    CollectionBackup& backup = *manifest_.add_collections();
+    *backup.mutable_metadata() = config::get_built_metadata(collection.record);
+    backup.mutable_metadata()->set_name(name);
+    backup.set_is_balancing_disabled(collection.record.is_balancing_disabled());
+    collection.get_table().visit_ranges(document::key_space_min, document::key_space_max,
+                                        [&](const routing::RangeView& range) {
+                                          backup.add_ranges()->set_min(std::string(range.min));
+                                          return true;
+                                        });
+  }
+
+  // The plan depends only on the cut, so a resumed backup already lists the same files.
+  Status plan_copies(const config::Collection& collection, CollectionBackup& backup,
+                     bool is_resumed, std::vector<FileCopy>& copies) const {
+    ASSIGN_OR_RETURN(const auto schema, shard::Schema::compile(backup.metadata()));
+    std::map<ShardId, std::vector<OwnedRange>> ranges_by_owner;
+    int range_index = 0;
+    collection.get_table().visit_ranges(
+        document::key_space_min, document::key_space_max, [&](const routing::RangeView& range) {
+          ranges_by_owner[range.shard].push_back(
+              {{schema->make_document_key(range.min), schema->make_document_key(range.max)},
+               backup.mutable_ranges(range_index++)});
+          return true;
+        });
+    int file_index = 0;
+    for (const auto& [owner, ranges] : ranges_by_owner) {
+      const std::size_t lane_count = std::min<std::size_t>(ranges.size(), max_lane_count);
+      for (std::size_t lane = 0; lane < lane_count; ++lane) {
+        if (!is_resumed) {
+          DocumentFile& file = *backup.add_files();
+          file.set_name(
+              make_file_name(manifest_, fmt::format("collection{}-shard{}-{}",
+                                                    backup.metadata().incarnation(), owner, lane)));
+          file.set_resume_key("");
+        }
+        const auto get_start = [&](std::size_t index) {
+          return ranges.begin() + static_cast<std::ptrdiff_t>(ranges.size() * index / lane_count);
+        };
+        copies.push_back({owner, lane, std::vector(get_start(lane), get_start(lane + 1)),
+                          backup.mutable_files(file_index++)});
+      }
+    }
+    return {};
+  }
+
+  // Whenever this is suspended, the file's summary and the ranges' sizes describe durable bytes.
+  Task<Status> copy_file(FileCopy copy) {
+    // A lane serves one file at a time, or many collections would queue in the I/O budget.
+    const Mutex::Lock lock =
+        co_await lane_mutexes_.try_emplace({copy.shard, copy.lane}, runtime_).first->second.lock();
+    CO_ASSIGN_OR_RETURN(
+        DocumentWriter opened,
+        co_await run_in_background(
+            runtime_, ThreadPool::read,
+            [&file_system = file_system_, directory = directory_, file = *copy.file] {
+              return DocumentWriter::open(file_system, directory, file);
+            }));
+    const auto writer = std::make_shared<DocumentWriter>(std::move(opened));
+    std::string resume_key = copy.file->resume_key();
+    for (const auto& [keys, summary] : copy.ranges) {
+      while (resume_key < keys.end) {
+        const storage::KeyRange remaining{std::max(keys.begin, resume_key), keys.end};
+        CO_ASSIGN_OR_RETURN(storage::ScanResult result,
+                            co_await snapshot_.scan_shard(copy.shard, remaining));
+        progress_.document_count += result.entries.size();
+        CO_RETURN_IF_ERROR(co_await run_in_background(
+            runtime_, ThreadPool::read, [writer, entries = std::move(result.entries)] {
+              std::vector<std::string_view> documents;
+              documents.reserve(entries.size());
+              for (const storage::KeyValue& entry : entries) documents.emplace_back(entry.value);
+              return writer->append_documents(documents);
+            }));
+        const std::uint64_t byte_count = writer->get_summary().size() - copy.file->size();
+        summary->set_document_bytes(summary->document_bytes() + byte_count);
+        progress_.byte_count += byte_count;
+        resume_key = result.is_complete ? keys.end : result.remaining_range.begin;
+        *copy.file = writer->get_summary();
+        copy.file->set_resume_key(resume_key);
+      }
+    }
+    copy.file->clear_resume_key();
+    co_return Status();
+  }
+
+  Runtime& runtime_;
+  FileSystem& file_system_;
+  ClusterSnapshot snapshot_;
+  std::string directory_;
+  std::string progress_path_;
+  Progress& progress_;
+  bool is_resumable_;
+  Manifest manifest_;
+  std::map<std::pair<ShardId, std::size_t>, Mutex> lane_mutexes_;
+};
 
 Task<Status> verify_file(Runtime& runtime, const std::string& directory, DocumentFile& file,
                          Progress& progress) {
@@ -136,24 +254,9 @@ std::uint64_t sum_files(const Manifest& manifest,
 }  // namespace
 
 Task<Result<Manifest>> create_backup(ClusterAccess cluster, std::string directory,
-                                     Progress& progress) {
-  Runtime& runtime = cluster.runtime;
-  FileSystem& file_system = runtime.get_file_system();
-  CO_ASSIGN_OR_RETURN(const auto claim,
-                      DirectoryClaim::acquire(file_system, directory, runtime.generate_random()));
-  ClusterSnapshot snapshot(cluster);
-  std::map<ShardId, Mutex> shard_mutexes;
-  const BackupJob job{runtime, snapshot, directory, progress, shard_mutexes};
-  Result<Manifest> manifest = co_await copy_cluster(job);
-  co_await snapshot.release();
-  if (!manifest.ok()) co_return manifest;
-  Manifest verified = *manifest;
-  CO_RETURN_IF_ERROR(co_await verify_backup(runtime, directory, verified, progress));
-  CO_RETURN_IF_ERROR(co_await run_in_background(
-      runtime, ThreadPool::read, [&file_system, directory, content = *manifest] {
-        return write_manifest(file_system, directory, content);
-      }));
-  co_return manifest;
+                                     Progress& progress, bool is_resumable) {
+  BackupJob job(cluster, std::move(directory), progress, is_resumable);
+  co_return co_await job.run_steps();
 }
 
 Task<Status> verify_backup(Runtime& runtime, const std::string& directory, Manifest& manifest,

@@ -9,8 +9,11 @@ namespace waybill::backup {
 
 // Writes one consistent cut of the cluster to `directory`, which must be empty or missing, and
 // reads it back to verify it. The cut holds every write acknowledged before the call.
+//
+// If `is_resumable`, the directory may hold an interrupted backup. It is continued while the
+// members hold its cut, and replaced otherwise. They hold this cut for 10 minutes after a failure.
 Task<Result<Manifest>> create_backup(ClusterAccess cluster, std::string directory,
-                                     Progress& progress);
+                                     Progress& progress, bool is_resumable = false);
 
 // Reads every file that `manifest` names. Fails with `corruption`, naming the file.
 // Records the files' batch_checksums, which a restore requires.

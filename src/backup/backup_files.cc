@@ -1,19 +1,40 @@
 #include "backup/backup_files.h"
 
+#include "backup/compression.h"
 #include "base/bytes.h"
 #include "document/validation.h"
 
 namespace waybill::backup {
 namespace {
 
-// The manifest file is checksum:8 format_version:8 Manifest. The checksum covers the rest.
-constexpr std::uint64_t format_version = 1;
+// A record is checksum:8 format_version:8 message. The checksum covers the rest.
+constexpr std::uint64_t plain_format_version = 1;
+constexpr std::uint64_t compressed_format_version = 2;
 constexpr std::size_t checksum_bytes = 8;
-constexpr std::size_t manifest_header_bytes = 16;
+constexpr std::size_t record_header_bytes = 16;
 constexpr std::size_t transfer_bytes = mebibyte;
 constexpr std::size_t max_stored_document_bytes = 17 * mebibyte;
+constexpr std::size_t max_frame_bytes = max_stored_document_bytes + mebibyte;
 
 std::string get_manifest_path(const std::string& directory) { return directory + "/manifest"; }
+
+bool has_compressed_files(const Manifest& manifest) { return !manifest.cluster_uuid().empty(); }
+bool is_compressed_file(const DocumentFile& file) { return file.name().ends_with(".zst"); }
+
+// Returns SIZE_MAX if `bytes` ends within the length field.
+std::size_t get_document_size(std::string_view bytes) {
+  return bytes.size() < sizeof(std::uint32_t) ? SIZE_MAX
+                                              : load_little_endian<std::uint32_t>(bytes.data());
+}
+
+Result<std::unique_ptr<File>> open_document_file(FileSystem& file_system,
+                                                 const std::string& directory,
+                                                 const DocumentFile& file, OpenMode mode) {
+  if (file.name().find('/') != std::string::npos) {
+    return make_error(ErrorCode::corruption, "invalid file name '{}' in the manifest", file.name());
+  }
+  return file_system.open_file(directory + "/" + file.name(), mode);
+}
 
 void add_document(DocumentFile& summary, std::string_view document) {
   summary.set_size(summary.size() + document.size());
@@ -23,117 +44,151 @@ void add_document(DocumentFile& summary, std::string_view document) {
 
 }  // namespace
 
-Result<std::unique_ptr<DirectoryClaim>> DirectoryClaim::acquire(FileSystem& file_system,
-                                                                const std::string& directory,
-                                                                std::uint64_t nonce) {
-  const auto require_file_count = [&](std::size_t count) -> Status {
-    ASSIGN_OR_RETURN(const auto names, file_system.list_directory(directory));
-    if (names.size() == count) return {};
-    return make_error(ErrorCode::invalid_options, "the output directory {} is not empty",
-                      directory);
-  };
+Status create_empty_directory(FileSystem& file_system, const std::string& directory) {
   RETURN_IF_ERROR(file_system.create_directories(directory));
-  RETURN_IF_ERROR(require_file_count(0));
-  std::unique_ptr<DirectoryClaim> claim(
-      new DirectoryClaim(file_system, fmt::format("{}/claim-{:016x}", directory, nonce)));
-  RETURN_IF_ERROR(file_system.open_file(claim->path_, OpenMode::read_write));
-  // Of two concurrent callers, at least one sees the other's claim.
-  RETURN_IF_ERROR(require_file_count(1));
-  return claim;
+  ASSIGN_OR_RETURN(std::vector<std::string> names, file_system.list_directory(directory));
+  std::erase(names, lock_file_name);
+  if (names.empty()) return {};
+  ASSIGN_OR_RETURN(const bool is_resumable, file_system.path_exists(get_progress_path(directory)));
+  return make_error(ErrorCode::invalid_options, "the output directory {} is not empty{}", directory,
+                    is_resumable ? "; 'waybill backup --resume' continues the backup in it" : "");
 }
 
-Status write_manifest(FileSystem& file_system, const std::string& directory,
-                      const Manifest& manifest) {
+Status write_record(FileSystem& file_system, const std::string& path,
+                    const google::protobuf::MessageLite& message, bool is_compressed) {
   std::string bytes(checksum_bytes, '\0');
-  append_little_endian(bytes, format_version);
-  manifest.AppendToString(&bytes);
+  append_little_endian(bytes, is_compressed ? compressed_format_version : plain_format_version);
+  message.AppendToString(&bytes);
   store_little_endian(bytes.data(),
                       compute_checksum(std::string_view(bytes).substr(checksum_bytes)));
-  // The document files must have durable names before the manifest refers to them.
-  RETURN_IF_ERROR(file_system.sync_directory(directory));
-  RETURN_IF_ERROR(replace_file(file_system, get_manifest_path(directory), bytes));
-  RETURN_IF_ERROR(read_manifest(file_system, directory));
-  return {};
+  return replace_file(file_system, path, bytes);
 }
 
-Result<Manifest> read_manifest(FileSystem& file_system, const std::string& directory) {
-  const std::string path = get_manifest_path(directory);
-  Result<std::string> content = read_file(file_system, path);
-  if (!content.ok() && content.error().code == ErrorCode::not_found) {
-    return make_error(ErrorCode::not_found, "{} is not a complete backup: it has no manifest",
-                      directory);
-  }
-  ASSIGN_OR_RETURN(const std::string bytes, std::move(content));
-  if (bytes.size() < manifest_header_bytes ||
+Status read_record(FileSystem& file_system, const std::string& path,
+                   google::protobuf::MessageLite& message) {
+  ASSIGN_OR_RETURN(const std::string bytes, read_file(file_system, path));
+  if (bytes.size() < record_header_bytes ||
       load_little_endian<std::uint64_t>(bytes.data()) !=
           compute_checksum(std::string_view(bytes).substr(checksum_bytes))) {
     return make_error(ErrorCode::corruption, "{} is damaged: checksum mismatch", path);
   }
   const auto version = load_little_endian<std::uint64_t>(bytes.data() + checksum_bytes);
-  if (version != format_version) {
+  if (version != plain_format_version && version != compressed_format_version) {
     return make_error(ErrorCode::unsupported_format,
-                      "the backup has format version {}, but this release reads {}", version,
-                      format_version);
+                      "the backup has format version {}, but this release reads up to {}", version,
+                      compressed_format_version);
   }
-  Manifest manifest;
-  if (!manifest.ParseFromString(bytes.substr(manifest_header_bytes))) {
-    return make_error(ErrorCode::corruption, "{} is malformed", path);
-  }
-  return manifest;
+  if (message.ParseFromString(bytes.substr(record_header_bytes))) return {};
+  return make_error(ErrorCode::corruption, "{} is malformed", path);
 }
 
-Result<DocumentWriter> DocumentWriter::create(FileSystem& file_system, const std::string& directory,
-                                              DocumentFile summary) {
+Status write_manifest(FileSystem& file_system, const std::string& directory,
+                      const Manifest& manifest) {
+  // The document files must have durable names before the manifest refers to them.
+  RETURN_IF_ERROR(file_system.sync_directory(directory));
+  RETURN_IF_ERROR(write_record(file_system, get_manifest_path(directory), manifest,
+                               has_compressed_files(manifest)));
+  RETURN_IF_ERROR(read_manifest(file_system, directory));
+  return {};
+}
+
+Result<Manifest> read_manifest(FileSystem& file_system, const std::string& directory) {
+  Manifest manifest;
+  const Status status = read_record(file_system, get_manifest_path(directory), manifest);
+  if (status.ok()) return manifest;
+  if (status.error().code != ErrorCode::not_found) return status.error();
+  return make_error(ErrorCode::not_found, "{} is not a complete backup: it has no manifest",
+                    directory);
+}
+
+std::string make_file_name(const Manifest& manifest, std::string_view stem) {
+  return fmt::format("{}.bson{}", stem, has_compressed_files(manifest) ? ".zst" : "");
+}
+
+Result<DocumentWriter> DocumentWriter::open(FileSystem& file_system, const std::string& directory,
+                                            DocumentFile summary) {
   ASSIGN_OR_RETURN(auto file,
-                   file_system.open_file(directory + "/" + summary.name(), OpenMode::read_write));
+                   open_document_file(file_system, directory, summary, OpenMode::read_write));
+  ASSIGN_OR_RETURN(const std::uint64_t size, file->get_size());
+  if (size < summary.stored_size()) {
+    return make_error(ErrorCode::corruption, "{} has {} bytes, but {} had been written",
+                      summary.name(), size, summary.stored_size());
+  }
+  if (size > summary.stored_size()) {
+    RETURN_IF_ERROR(file->truncate(summary.stored_size()));
+    RETURN_IF_ERROR(file->sync());
+  }
   return DocumentWriter(std::move(file), std::move(summary));
 }
 
-Status DocumentWriter::append_documents(const std::vector<std::string_view>& documents) {
-  const std::uint64_t offset = summary_.size();
-  std::string bytes;
+Status DocumentWriter::append_documents(std::span<const std::string_view> documents) {
+  std::string batch;
   for (const std::string_view document : documents) {
-    bytes.append(document);
+    if (batch.size() + document.size() > transfer_bytes)
+      RETURN_IF_ERROR(write_batch(std::exchange(batch, {})));
+    batch.append(document);
     add_document(summary_, document);
   }
+  return write_batch(std::move(batch));
+}
+
+Status DocumentWriter::write_batch(std::string bytes) {
+  if (bytes.empty()) return {};
+  if (is_compressed_file(summary_)) bytes = compress_frame(bytes);
   // One sync of the whole file would queue all of it on the disk, ahead of the log writes of any
   // member that shares the disk.
   for (std::size_t position = 0; position < bytes.size(); position += transfer_bytes) {
-    RETURN_IF_ERROR(file_->write_at(offset + position,
+    RETURN_IF_ERROR(file_->write_at(summary_.stored_size() + position,
                                     std::string_view(bytes).substr(position, transfer_bytes)));
     RETURN_IF_ERROR(file_->sync());
   }
+  summary_.set_stored_size(summary_.stored_size() + bytes.size());
   return {};
 }
 
 Result<DocumentReader> DocumentReader::open(FileSystem& file_system, const std::string& directory,
                                             const DocumentFile& expected) {
-  if (expected.name().find('/') != std::string::npos) {
-    return make_error(ErrorCode::corruption, "invalid file name '{}' in the manifest",
-                      expected.name());
-  }
   ASSIGN_OR_RETURN(auto file,
-                   file_system.open_file(directory + "/" + expected.name(), OpenMode::read_only));
+                   open_document_file(file_system, directory, expected, OpenMode::read_only));
   return DocumentReader(std::move(file), expected);
 }
 
-Result<std::vector<std::string>> DocumentReader::read_documents() {
+Result<std::string> DocumentReader::read_plain_batch() {
   ASSIGN_OR_RETURN(std::string bytes, file_->read_at(actual_.size(), transfer_bytes));
+  const std::size_t first_size = get_document_size(bytes);
+  if (first_size <= bytes.size() || first_size > max_stored_document_bytes) return bytes;
+  return file_->read_at(actual_.size(), first_size);
+}
+
+Result<std::string> DocumentReader::read_compressed_batch() {
+  std::optional<std::size_t> frame_size;
+  while (!(frame_size = find_frame_size(buffer_))) {
+    ASSIGN_OR_RETURN(const std::string bytes,
+                     file_->read_at(actual_.stored_size() + buffer_.size(), transfer_bytes));
+    if (bytes.empty() && buffer_.empty()) return bytes;
+    if (bytes.empty() || buffer_.size() > max_frame_bytes)
+      return describe_damage("incomplete frame");
+    buffer_ += bytes;
+  }
+  std::optional<std::string> batch =
+      decompress_frame(std::string_view(buffer_).substr(0, *frame_size), max_frame_bytes);
+  if (!batch || batch->empty()) return describe_damage("malformed frame");
+  buffer_.erase(0, *frame_size);
+  actual_.set_stored_size(actual_.stored_size() + *frame_size);
+  return *std::move(batch);
+}
+
+Result<std::vector<std::string>> DocumentReader::read_documents() {
+  ASSIGN_OR_RETURN(const std::string bytes,
+                   is_compressed_file(expected_) ? read_compressed_batch() : read_plain_batch());
   std::vector<std::string> documents;
   if (bytes.empty()) {
     if (actual_.size() != expected_.size()) return describe_damage("wrong size");
     if (actual_.checksum() != expected_.checksum()) return describe_damage("checksum mismatch");
     return documents;
   }
-  const auto get_size = [](std::string_view rest) -> std::size_t {
-    return rest.size() < sizeof(std::uint32_t) ? SIZE_MAX
-                                               : load_little_endian<std::uint32_t>(rest.data());
-  };
-  if (get_size(bytes) > bytes.size() && get_size(bytes) <= max_stored_document_bytes) {
-    ASSIGN_OR_RETURN(bytes, file_->read_at(actual_.size(), get_size(bytes)));
-  }
-  for (std::string_view rest = bytes; get_size(rest) <= rest.size();) {
-    const std::string_view document = rest.substr(0, get_size(rest));
+  for (std::string_view rest = bytes; get_document_size(rest) <= rest.size();) {
+    const std::string_view document = rest.substr(0, get_document_size(rest));
     if (!document::validate_document(document).ok()) return describe_damage("invalid BSON");
     documents.emplace_back(document);
     add_document(actual_, document);
@@ -151,8 +206,10 @@ Result<std::vector<std::string>> DocumentReader::read_documents() {
 }
 
 Error DocumentReader::describe_damage(std::string_view reason) const {
-  return make_error(ErrorCode::corruption, "{} is damaged at or before offset {}: {}",
-                    expected_.name(), actual_.size(), reason);
+  return make_error(
+      ErrorCode::corruption, "{} is damaged at or before offset {}: {}", expected_.name(),
+      is_compressed_file(expected_) ? actual_.stored_size() + buffer_.size() : actual_.size(),
+      reason);
 }
 
 }  // namespace waybill::backup

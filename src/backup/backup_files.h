@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -11,42 +12,49 @@
 // The files of a backup directory. Every function blocks.
 namespace waybill::backup {
 
-// The exclusive right to write a backup into a directory. It is a file, which destruction removes.
-class DirectoryClaim {
- public:
-  // Creates the directory. Fails if it holds anything, such as another claim. `nonce` is random.
-  static Result<std::unique_ptr<DirectoryClaim>> acquire(FileSystem& file_system,
-                                                         const std::string& directory,
-                                                         std::uint64_t nonce);
-  ~DirectoryClaim() { std::ignore = file_system_.remove_path(path_); }
+// The process that writes a directory locks this file in it.
+inline constexpr std::string_view lock_file_name = "lock";
 
- private:
-  DirectoryClaim(FileSystem& file_system, std::string path)
-      : file_system_(file_system), path_(std::move(path)) {}
+// The manifest of a backup that is being written, as far as its files are durable.
+inline std::string get_progress_path(const std::string& directory) {
+  return directory + "/progress";
+}
 
-  FileSystem& file_system_;
-  std::string path_;
-};
+// Creates the directory. Fails if it holds more than the lock file.
+Status create_empty_directory(FileSystem& file_system, const std::string& directory);
+
+// Durably replaces the file by `message` with a checksum and a format version.
+Status write_record(FileSystem& file_system, const std::string& path,
+                    const google::protobuf::MessageLite& message, bool is_compressed = true);
+// Fails with not_found, corruption or unsupported_format.
+Status read_record(FileSystem& file_system, const std::string& path,
+                   google::protobuf::MessageLite& message);
 
 // Also reads the manifest back.
 Status write_manifest(FileSystem& file_system, const std::string& directory,
                       const Manifest& manifest);
-// Fails with not_found, corruption or unsupported_format.
+// Fails as read_record does.
 Result<Manifest> read_manifest(FileSystem& file_system, const std::string& directory);
+
+// Returns the name for a file of `manifest`. Until finalize-upgrade has given the cluster its
+// identifier, files are not compressed, so that release 0.2.0 can restore them.
+std::string make_file_name(const Manifest& manifest, std::string_view stem);
 
 class DocumentWriter {
  public:
-  // `summary` has its name.
-  static Result<DocumentWriter> create(FileSystem& file_system, const std::string& directory,
-                                       DocumentFile summary);
+  // Continues the file after what `summary` describes, which for a new file is only its name.
+  static Result<DocumentWriter> open(FileSystem& file_system, const std::string& directory,
+                                     DocumentFile summary);
 
-  Status append_documents(const std::vector<std::string_view>& documents);
-  Status sync() { return file_->sync(); }
+  // The documents are durable on success.
+  Status append_documents(std::span<const std::string_view> documents);
   const DocumentFile& get_summary() const { return summary_; }
 
  private:
   DocumentWriter(std::unique_ptr<File> file, DocumentFile summary)
       : file_(std::move(file)), summary_(std::move(summary)) {}
+
+  Status write_batch(std::string bytes);
 
   std::unique_ptr<File> file_;
   DocumentFile summary_;
@@ -68,11 +76,16 @@ class DocumentReader {
   DocumentReader(std::unique_ptr<File> file, DocumentFile expected)
       : file_(std::move(file)), expected_(std::move(expected)) {}
 
+  // These return no bytes at the end of the file.
+  Result<std::string> read_plain_batch();
+  Result<std::string> read_compressed_batch();
   Error describe_damage(std::string_view reason) const;
 
   std::unique_ptr<File> file_;
   DocumentFile expected_;
   DocumentFile actual_;
+  // The bytes of the file from actual_.stored_size() on that have been read.
+  std::string buffer_;
 };
 
 }  // namespace waybill::backup

@@ -15,8 +15,7 @@
 namespace waybill::backup {
 namespace {
 
-// Members drop the snapshot this long after the backup process has died.
-constexpr Duration hold_duration = 60s;
+constexpr Duration renewal_interval = 6s;
 constexpr Duration hold_call_timeout = 1s;
 // The time lies this far ahead, so that the members learn it before they pass it.
 constexpr Duration first_margin = 2s;
@@ -47,8 +46,36 @@ Task<Status> ClusterSnapshot::acquire() {
 
 Task<> ClusterSnapshot::release() {
   renewal_.cancel_all();
-  // A member that misses this request drops the snapshot after hold_duration.
+  // A member that misses this request drops the snapshot after hold_duration_.
   std::ignore = co_await hold_on_members(Duration::zero(), hold_call_timeout);
+}
+
+Task<Result<bool>> ClusterSnapshot::reacquire(const Manifest& manifest) {
+  CO_RETURN_IF_ERROR(co_await find_latest_time());
+  if (manifest.config_set_id() != config_set_id_) {
+    co_return make_error(ErrorCode::invalid_options,
+                         "the interrupted backup is of another cluster; delete its directory");
+  }
+  time_ = HybridTime{manifest.time()};
+  const replication::HoldSnapshotRequest request = make_hold_request(hold_duration_);
+  // Every set has passed the time, so a member accepts only the renewal of its hold.
+  for (replication::ReplicaSetClient* set : list_sets()) {
+    const auto replies = co_await send_hold({set}, request, 5 * hold_call_timeout);
+    if (std::ranges::any_of(replies, [](const auto& reply) { return reply.ok(); })) continue;
+    co_await release();
+    co_return false;
+  }
+  renewal_.spawn(renew_holds());
+  CO_ASSIGN_OR_RETURN(const std::string reason, co_await load_cut());
+  if (!reason.empty()) co_await release();
+  co_return reason.empty();
+}
+
+Task<> ClusterSnapshot::report_backup(HybridTime time) {
+  replication::HoldSnapshotRequest request;
+  request.set_time(to_underlying(time));
+  request.set_is_backed_up(true);
+  std::ignore = co_await send_hold({&cluster_.config}, request, hold_call_timeout);
 }
 
 Task<Result<std::string>> ClusterSnapshot::try_acquire(Duration margin) {
@@ -73,13 +100,16 @@ Task<Result<std::string>> ClusterSnapshot::try_acquire(Duration margin) {
       HybridTime{to_underlying(make_hybrid_time(WallTime(get_seconds(latest_time) * 1s) + margin)) +
                  runtime.generate_random_below(std::numeric_limits<std::int32_t>::max())};
   const MonotonicTime passed_time = runtime.get_deadline_after(margin);
-  const Status held = co_await hold_on_members(hold_duration, margin);
+  const Status held = co_await hold_on_members(hold_duration_, margin);
   if (!held.ok()) co_return held.error().message;
   renewal_.spawn(renew_holds());
   // Reading pushes the members' clocks past the time, so wait until they get there anyway.
   co_await sleep_until(runtime, passed_time);
-  CO_RETURN_IF_ERROR(co_await capture_on_sets());
+  co_return co_await load_cut();
+}
 
+Task<Result<std::string>> ClusterSnapshot::load_cut() {
+  CO_RETURN_IF_ERROR(co_await capture_on_sets());
   config::ScanFunction scan = [this](const storage::ScanRequest& request) {
     return scan_set(cluster_.config, request.range);
   };
@@ -244,12 +274,18 @@ Task<Result<replication::LogTimeReply>> ClusterSnapshot::get_log_time(
   co_return reply;
 }
 
-Task<Status> ClusterSnapshot::hold_on_members(Duration duration, Duration timeout) {
+replication::HoldSnapshotRequest ClusterSnapshot::make_hold_request(Duration duration) const {
   replication::HoldSnapshotRequest request;
   request.set_time(to_underlying(time_));
   request.set_duration_ms(to_milliseconds(duration));
+  return request;
+}
+
+Task<std::vector<Result<replication::Empty>>> ClusterSnapshot::send_hold(
+    const std::vector<replication::ReplicaSetClient*>& sets,
+    const replication::HoldSnapshotRequest& request, Duration timeout) {
   std::vector<rpc::Peer> peers;
-  for (const replication::ReplicaSetClient* set : list_sets()) {
+  for (const replication::ReplicaSetClient* set : sets) {
     std::ranges::copy(list_peers(set->get_replica_set()), std::back_inserter(peers));
   }
   const MonotonicTime deadline = cluster_.runtime.get_deadline_after(timeout);
@@ -259,7 +295,11 @@ Task<Status> ClusterSnapshot::hold_on_members(Duration duration, Duration timeou
     calls.push_back(
         cluster_.client.call(replication::hold_snapshot_method, peer, request, deadline));
   }
-  const auto replies = co_await when_all(cluster_.runtime, std::move(calls));
+  co_return co_await when_all(cluster_.runtime, std::move(calls));
+}
+
+Task<Status> ClusterSnapshot::hold_on_members(Duration duration, Duration timeout) {
+  const auto replies = co_await send_hold(list_sets(), make_hold_request(duration), timeout);
   for (const auto& reply : replies) {
     if (!reply.ok() && (reply.error().code == ErrorCode::conflicting_operation_in_progress ||
                         reply.error().code == ErrorCode::overloaded)) {
@@ -271,9 +311,9 @@ Task<Status> ClusterSnapshot::hold_on_members(Duration duration, Duration timeou
 
 Task<> ClusterSnapshot::renew_holds() {
   while (true) {
-    co_await sleep_for(cluster_.runtime, hold_duration / 10);
+    co_await sleep_for(cluster_.runtime, renewal_interval);
     // A member that has restarted refuses. The others still serve the snapshot.
-    std::ignore = co_await hold_on_members(hold_duration, hold_call_timeout);
+    std::ignore = co_await hold_on_members(hold_duration_, hold_call_timeout);
   }
 }
 

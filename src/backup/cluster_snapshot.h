@@ -12,6 +12,8 @@
 
 namespace waybill::backup {
 
+inline constexpr Duration default_hold_duration = 60s;
+
 // The state of the config service and of every shard as of one hybrid time.
 //
 // Every message carries its sender's hybrid clock, so whatever an entry depends on has an earlier
@@ -20,13 +22,19 @@ namespace waybill::backup {
 // continues on another member after a failure.
 class ClusterSnapshot {
  public:
-  explicit ClusterSnapshot(ClusterAccess cluster) : cluster_(cluster), renewal_(cluster.runtime) {}
+  // Members drop the snapshot `hold_duration` after this process has died.
+  explicit ClusterSnapshot(ClusterAccess cluster, Duration hold_duration = default_hold_duration)
+      : cluster_(cluster), hold_duration_(hold_duration), renewal_(cluster.runtime) {}
 
   // Chooses a time after every write acknowledged so far, and has the members hold it. This
   // process's wall clock has no part in that.
   Task<Status> acquire();
+  // Takes over the cut of an interrupted backup. Returns false if a set no longer holds it.
+  Task<Result<bool>> reacquire(const Manifest& manifest);
   // Lets the members drop the snapshot before it expires.
   Task<> release();
+  // Tells the config members that a backup of `time` is complete, for their metric.
+  Task<> report_backup(HybridTime time);
 
   // The config service, then the shards.
   std::vector<replication::ReplicaSetClient*> list_sets() const;
@@ -51,12 +59,17 @@ class ClusterSnapshot {
   bool is_drop_pending(const config::Collection& collection) const;
   // Returns an empty reason on success, and otherwise why another attempt may succeed.
   Task<Result<std::string>> try_acquire(Duration margin);
-  // Returns a reason as try_acquire does.
+  // These return a reason as try_acquire does.
+  Task<Result<std::string>> load_cut();
   Task<Result<std::string>> find_shard_under_repair();
   Task<Result<HybridTime>> find_latest_time();
   Task<Result<replication::LogTimeReply>> get_log_time(replication::ReplicaSetClient& set);
   // Returns the first refusal by a member that is up.
   Task<Status> hold_on_members(Duration duration, Duration timeout);
+  Task<std::vector<Result<replication::Empty>>> send_hold(
+      const std::vector<replication::ReplicaSetClient*>& sets,
+      const replication::HoldSnapshotRequest& request, Duration timeout);
+  replication::HoldSnapshotRequest make_hold_request(Duration duration) const;
   Task<> renew_holds();
   // Moves every set past the time at once. Cluster time that leads the wall clocks would otherwise
   // pass it only on the sets that are read first.
@@ -70,6 +83,7 @@ class ClusterSnapshot {
   Task<Result<std::string>> find_mismatched_keys(ShardId id);
 
   ClusterAccess cluster_;
+  Duration hold_duration_;
   std::map<ShardId, std::unique_ptr<replication::ReplicaSetClient>> shards_;
   // The parts of the collections in state DROPPING that their owners have not dropped.
   std::set<std::pair<ShardId, IncarnationId>> undropped_parts_;

@@ -44,34 +44,39 @@ Task<Status> CollectionLoader::refresh_routing() {
   co_return Status();
 }
 
-Task<Status> CollectionLoader::load_files(const std::string& directory,
-                                          const CollectionBackup& backup, Progress& progress,
-                                          ExpiryGuard* guard) {
+Task<Status> CollectionLoader::load_files(const CollectionBackup& backup, Load load) {
   std::vector<Task<Status>> loads;
-  for (const DocumentFile& file : backup.files()) {
-    loads.push_back(load_file(directory, file, progress, guard));
+  // Neighbouring files hold one shard's ranges, so this order spreads the first loads over all.
+  for (int first = 0; first < max_lane_count; ++first) {
+    for (int index = first; index < backup.files_size(); index += max_lane_count)
+      loads.push_back(load_file(backup.files(index), load));
   }
   return run_in_parallel(cluster_.runtime, std::move(loads));
 }
 
-Task<Status> CollectionLoader::load_file(const std::string& directory, const DocumentFile& file,
-                                         Progress& progress, ExpiryGuard* guard) {
+Task<Status> CollectionLoader::load_file(const DocumentFile& file, Load load) {
   Runtime& runtime = cluster_.runtime;
   Session session{
-      fmt::format("restore-{:x}-{:x}", runtime.generate_random(), runtime.generate_random())};
-  const DocumentHandler handler = [&](std::vector<std::string> documents) {
-    return insert_documents(session, std::move(documents), guard);
+      fmt::format("restore-{:x}-{:x}", runtime.generate_random(), runtime.generate_random()),
+      load.is_resumed};
+  auto& loaded_counts = *load.record.mutable_loaded_batch_counts();
+  std::uint64_t batch_count = 0;
+  const DocumentHandler handler = [&](std::vector<std::string> documents) -> Task<Status> {
+    CO_RETURN_IF_ERROR(load.guard.count_expired(documents));
+    if (++batch_count <= loaded_counts[file.name()]) co_return Status();
+    CO_RETURN_IF_ERROR(co_await insert_documents(session, std::move(documents)));
+    loaded_counts[file.name()] = batch_count;
+    co_return Status();
   };
   CHECK(file.size() == 0 || !file.batch_checksums().empty(), "{} has not been verified",
         file.name());
-  CO_RETURN_IF_ERROR(co_await read_document_file(runtime, directory, file, progress, &handler));
+  CO_RETURN_IF_ERROR(
+      co_await read_document_file(runtime, load.directory, file, load.progress, &handler));
   co_return Status();
 }
 
 Task<Status> CollectionLoader::insert_documents(Session& session,
-                                                std::vector<std::string> documents,
-                                                ExpiryGuard* guard) {
-  if (guard != nullptr) CO_RETURN_IF_ERROR(guard->count_expired(documents));
+                                                std::vector<std::string> documents) {
   ++session.transaction_number;
   std::vector<messages::Statement> statements;
   for (std::size_t index = 0; index < documents.size(); ++index) {
@@ -121,7 +126,8 @@ Task<Result<int>> CollectionLoader::send_statements(
   const int executed_count = std::min(reply.results_size(), request.statements_size());
   for (int index = 0; index < executed_count; ++index) {
     const messages::StatementResult& result = reply.results(index);
-    if (result.has_error()) {
+    if (result.has_error() && !(session.ignores_duplicates &&
+                                ErrorCode{result.error().code()} == ErrorCode::duplicate_key)) {
       co_return make_error(ErrorCode{result.error().code()}, "cannot insert into {}: {}", name_,
                            result.error().message());
     }

@@ -31,21 +31,31 @@ class CollectionLoader {
     return available_shard_names_;
   }
 
-  // Inserts the documents of `backup`, and shows them to `guard` unless it is null.
-  Task<Status> load_files(const std::string& directory, const CollectionBackup& backup,
-                          Progress& progress, ExpiryGuard* guard);
+  IncarnationId get_incarnation() const { return table_->get_incarnation(); }
+
+  struct Load {
+    const std::string& directory;
+    Progress& progress;
+    // Sees every document, also those that an earlier attempt has inserted.
+    ExpiryGuard& guard;
+    RestoreRecord::Collection& record;
+    // An earlier attempt may have inserted more than `record` says.
+    bool is_resumed;
+  };
+
+  // Inserts the documents of `backup`.
+  Task<Status> load_files(const CollectionBackup& backup, Load load);
 
  private:
   // One sequence of insert_documents calls, with at most one in progress.
   struct Session {
     std::string id;
+    bool ignores_duplicates = false;
     std::int64_t transaction_number = 0;
   };
 
-  Task<Status> load_file(const std::string& directory, const DocumentFile& file, Progress& progress,
-                         ExpiryGuard* guard);
-  Task<Status> insert_documents(Session& session, std::vector<std::string> documents,
-                                ExpiryGuard* guard);
+  Task<Status> load_file(const DocumentFile& file, Load load);
+  Task<Status> insert_documents(Session& session, std::vector<std::string> documents);
   // Sends the leading statements that have one owner, and returns how many were executed.
   Task<Result<int>> send_statements(const Session& session,
                                     std::span<const messages::Statement> statements);

@@ -9,11 +9,19 @@
 namespace waybill::backup {
 namespace {
 
-constexpr std::size_t max_parallel_tasks = 16;
+constexpr Duration checkpoint_interval = 2s;
 
 Task<> record_failure(Task<Status> task, Status& first_failure) {
   Status status = co_await task;
   if (first_failure.ok()) first_failure = std::move(status);
+}
+
+Task<Status> save_periodically(Runtime& runtime, const std::string& path,
+                               const google::protobuf::MessageLite& record) {
+  while (true) {
+    co_await sleep_for(runtime, checkpoint_interval);
+    CO_RETURN_IF_ERROR(co_await save_record(runtime, path, record));
+  }
 }
 
 }  // namespace
@@ -61,18 +69,38 @@ std::vector<rpc::Peer> list_peers(const replication::ReplicaSet& replica_set) {
   return peers;
 }
 
-Task<Status> run_in_parallel(Runtime& runtime, std::vector<Task<Status>> tasks) {
+Task<Status> run_in_parallel(Runtime& runtime, std::vector<Task<Status>> tasks, std::size_t limit) {
   Status status;
   // A member serves a call in its caller's class.
   TaskGroup group(runtime, WorkClass::bulk);
   for (Task<Status>& task : tasks) {
-    co_await group.wait_until_below(max_parallel_tasks);
+    co_await group.wait_until_below(limit);
     if (!status.ok()) break;
     group.spawn(record_failure(std::move(task), status));
   }
   while (status.ok() && group.get_task_count() > 0) {
     co_await group.wait_until_below(group.get_task_count());
   }
+  co_return status;
+}
+
+Task<Status> save_record(Runtime& runtime, std::string path,
+                         const google::protobuf::MessageLite& record) {
+  const std::shared_ptr<google::protobuf::MessageLite> copy(record.New());
+  copy->CheckTypeAndMergeFrom(record);
+  FileSystem& file_system = runtime.get_file_system();
+  co_return co_await run_in_background(runtime, ThreadPool::bulk, [&file_system, path, copy] {
+    return write_record(file_system, path, *copy);
+  });
+}
+
+Task<Status> run_with_checkpoints(Runtime& runtime, Task<Status> task, const std::string& path,
+                                  const google::protobuf::MessageLite& record) {
+  Status status;
+  TaskGroup group(runtime);
+  group.spawn(record_failure(std::move(task), status));
+  group.spawn(record_failure(save_periodically(runtime, path, record), status));
+  co_await group.wait_until_below(2);
   co_return status;
 }
 

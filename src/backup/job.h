@@ -33,6 +33,9 @@ struct ClusterAccess {
   replication::ReplicaSetClient& config;
 };
 
+// A file is scanned, compressed and synced in turn, so a shard is copied to several at once.
+inline constexpr int max_lane_count = 4;
+
 // How long one request is retried through elections and restarts.
 inline constexpr Duration request_timeout = 60s;
 
@@ -47,8 +50,17 @@ Task<Result<bool>> is_under_repair(Runtime& runtime, replication::ReplicaSetClie
 // `replica_set`.
 std::vector<rpc::Peer> list_peers(const replication::ReplicaSet& replica_set);
 
-// Runs `tasks`, a few at a time. At the first failure, cancels the others and returns it.
-Task<Status> run_in_parallel(Runtime& runtime, std::vector<Task<Status>> tasks);
+// Runs `tasks`, up to `limit` at a time. At the first failure, cancels the others and returns it.
+Task<Status> run_in_parallel(Runtime& runtime, std::vector<Task<Status>> tasks,
+                             std::size_t limit = 64);
+
+// Writes a copy of `record` to `path`, in order with the other jobs of ThreadPool::bulk.
+Task<Status> save_record(Runtime& runtime, std::string path,
+                         const google::protobuf::MessageLite& record);
+
+// Runs `task`, and saves `record` every two seconds meanwhile. Fails if either does.
+Task<Status> run_with_checkpoints(Runtime& runtime, Task<Status> task, const std::string& path,
+                                  const google::protobuf::MessageLite& record);
 
 using DocumentHandler = std::function<Task<Status>(std::vector<std::string> documents)>;
 

@@ -1,13 +1,16 @@
 #include "backup/restore.h"
 
-#include <set>
+#include <map>
 
 #include "backup/backup.h"
+#include "backup/backup_files.h"
 #include "backup/collection_loader.h"
+#include "backup/shard_losses.h"
 #include "document/validation.h"
 #include "messages/collection_metadata.h"
 #include "messages/config_methods.h"
 #include "messages/node_methods.h"
+#include "runtime/executor.h"
 
 namespace waybill::backup {
 namespace {
@@ -71,22 +74,40 @@ class CollectionRestore {
     origin_.set_backup_time(backup_time);
   }
 
-  Task<Status> run_steps(const std::string& directory, Progress& progress) {
+  // `save` makes the record durable.
+  Task<Status> run_steps(const std::string& directory, RestoreRecord::Collection& record,
+                         const std::function<Task<Status>()>& save, Progress& progress) {
+    const bool is_resumed = record.incarnation() != 0;
     progress.step = "creating " + metadata_.name();
-    CO_RETURN_IF_ERROR(co_await create_collection());
-    if (metadata_.is_sharded()) CO_RETURN_IF_ERROR(co_await place_ranges());
+    if (!is_resumed) {
+      CO_RETURN_IF_ERROR(co_await save());
+      CO_RETURN_IF_ERROR(co_await create_collection());
+      if (metadata_.is_sharded()) CO_RETURN_IF_ERROR(co_await place_ranges());
+    }
     CO_RETURN_IF_ERROR(co_await loader_.refresh_routing());
+    if (is_resumed && loader_.get_incarnation() != IncarnationId{record.incarnation()}) {
+      co_return make_error(ErrorCode::query_plan_killed, "{} was dropped during its restore",
+                           metadata_.name());
+    }
+    record.set_incarnation(to_underlying(loader_.get_incarnation()));
+    CO_RETURN_IF_ERROR(co_await save());
 
     progress.step = "loading " + metadata_.name();
     CO_ASSIGN_OR_RETURN(const HybridTime now, co_await read_expiry_time(cluster_));
     CO_ASSIGN_OR_RETURN(ExpiryGuard guard, ExpiryGuard::create(metadata_, now));
-    CO_RETURN_IF_ERROR(co_await loader_.load_files(directory, backup_, progress, &guard));
+    CO_RETURN_IF_ERROR(
+        co_await loader_.load_files(backup_, {directory, progress, guard, record, is_resumed}));
+    // An index may delete expired documents, which a resumed load must not insert again.
+    CO_RETURN_IF_ERROR(co_await save());
     CO_RETURN_IF_ERROR(apply_expiry_policy(guard.get_expired_count(), progress));
 
     progress.step = "indexing " + metadata_.name();
     CO_RETURN_IF_ERROR(co_await create_indexes());
-    if (!metadata_.is_sharded() || backup_.is_balancing_disabled()) co_return Status();
-    co_return co_await set_balancing(true);
+    if (metadata_.is_sharded() && !backup_.is_balancing_disabled())
+      CO_RETURN_IF_ERROR(co_await set_balancing(true));
+    record.clear_loaded_batch_counts();
+    record.set_is_finished(true);
+    co_return co_await save();
   }
 
  private:
@@ -200,20 +221,55 @@ class CollectionRestore {
   CollectionLoader loader_;
 };
 
-Task<Status> check_no_conflict(ClusterAccess cluster, const Manifest& manifest) {
+// Returns the record of the interrupted restore, or else a new one.
+Task<Result<RestoreRecord>> load_record(ClusterAccess cluster, const Manifest& manifest,
+                                        const std::string& path) {
+  RestoreRecord record;
+  if (path.empty()) co_return record;
+  CO_ASSIGN_OR_RETURN(const messages::ListShardsReply shards,
+                      co_await list_current_shards(cluster));
+  record.set_backup_time(manifest.time());
+  record.set_config_set_id(shards.config_set_id());
+  const Status status = read_record(cluster.runtime.get_file_system(), path, record);
+  if (!status.ok() && status.error().code != ErrorCode::not_found) co_return status.error();
+  if (record.backup_time() == manifest.time() && record.config_set_id() == shards.config_set_id())
+    co_return record;
+  co_return make_error(ErrorCode::invalid_options,
+                       "--progress-file {} belongs to the restore of another backup or into "
+                       "another cluster",
+                       path);
+}
+
+// Fails if a collection exists that the recorded restore did not create. Removes from `record` the
+// unfinished collections that have been dropped.
+Task<Status> check_no_conflict(ClusterAccess cluster, const Manifest& manifest,
+                               RestoreRecord& record) {
   const messages::ListCollectionsRequest request;
   CO_ASSIGN_OR_RETURN(const messages::ListCollectionsReply listed,
                       co_await call_with_retries(cluster.runtime, cluster.config,
                                                  methods::list_collections, request));
-  std::set<std::string_view> names;
-  for (const CollectionBackup& backup : manifest.collections())
-    names.insert(backup.metadata().name());
-  for (const messages::CollectionSummary& existing : listed.collections()) {
-    if (!names.contains(existing.metadata().name())) continue;
+  std::map<std::string_view, const messages::CollectionSummary*> summaries;
+  for (const messages::CollectionSummary& summary : listed.collections())
+    summaries[summary.metadata().name()] = &summary;
+  for (const CollectionBackup& backup : manifest.collections()) {
+    const std::string& name = backup.metadata().name();
+    const auto recorded = record.collections().find(name);
+    const bool is_recorded = recorded != record.collections().end();
+    if (is_recorded && recorded->second.is_finished()) continue;
+    if (!summaries.contains(name)) {
+      record.mutable_collections()->erase(name);
+      continue;
+    }
+    const messages::CollectionSummary& existing = *summaries.at(name);
+    if (is_recorded && existing.origin().backup_time() == manifest.time() &&
+        existing.origin().incarnation() == backup.metadata().incarnation() &&
+        (recorded->second.incarnation() == 0 ||
+         recorded->second.incarnation() == existing.metadata().incarnation())) {
+      continue;
+    }
     co_return make_error(
         ErrorCode::namespace_exists,
-        "the collection {} exists; drop it, or restore it alone under another name",
-        existing.metadata().name());
+        "the collection {} exists; drop it, or restore it alone under another name", name);
   }
   co_return Status();
 }
@@ -221,6 +277,24 @@ Task<Status> check_no_conflict(ClusterAccess cluster, const Manifest& manifest) 
 Result<document::ShardKeyPattern> parse_shard_key(const CollectionBackup& backup) {
   RETURN_IF_ERROR(document::validate_document(backup.metadata().shard_key()));
   return document::ShardKeyPattern::parse(document::DocumentView(backup.metadata().shard_key()));
+}
+
+Task<Status> restore_collections(ClusterAccess cluster, const Manifest& manifest,
+                                 const RestoreOptions& options, RestoreRecord& record,
+                                 Progress& progress) {
+  const std::function<Task<Status>()> save = [&]() -> Task<Status> {
+    if (options.progress_path.empty()) co_return Status();
+    co_return co_await save_record(cluster.runtime, options.progress_path, record);
+  };
+  for (const CollectionBackup& backup : manifest.collections()) {
+    RestoreRecord::Collection& entry = (*record.mutable_collections())[backup.metadata().name()];
+    if (entry.is_finished()) continue;
+    CO_ASSIGN_OR_RETURN(auto pattern, parse_shard_key(backup));
+    CollectionRestore restore(cluster, backup, manifest.time(), std::move(pattern),
+                              options.expiry_policy);
+    CO_RETURN_IF_ERROR(co_await restore.run_steps(options.directory, entry, save, progress));
+  }
+  co_return Status();
 }
 
 }  // namespace
@@ -254,25 +328,28 @@ Result<Manifest> select_collection(const Manifest& manifest, const std::string& 
                     name, fmt::join(names, ", "));
 }
 
-Task<Status> restore_backup(ClusterAccess cluster, const std::string& directory,
-                            const Manifest& manifest, ExpiryPolicy expiry_policy,
-                            Progress& progress) {
+Task<Status> restore_backup(ClusterAccess cluster, const Manifest& manifest,
+                            const RestoreOptions& options, Progress& progress) {
+  Runtime& runtime = cluster.runtime;
+  const std::string& path = options.progress_path;
   progress.start_step("checking the cluster", count_bytes(manifest));
-  CO_RETURN_IF_ERROR(co_await check_no_conflict(cluster, manifest));
+  CO_ASSIGN_OR_RETURN(RestoreRecord record, co_await load_record(cluster, manifest, path));
+  CO_RETURN_IF_ERROR(co_await check_no_conflict(cluster, manifest, record));
   for (const std::string& name : manifest.database_names()) {
     messages::EnableShardingRequest request;
     request.set_database(name);
     request.set_is_restore(true);
     CO_RETURN_IF_ERROR(co_await run_command(cluster, methods::enable_sharding, request));
   }
-  for (const CollectionBackup& backup : manifest.collections()) {
-    CO_ASSIGN_OR_RETURN(auto pattern, parse_shard_key(backup));
-    CollectionRestore restore(cluster, backup, manifest.time(), std::move(pattern), expiry_policy);
-    CO_RETURN_IF_ERROR(co_await restore.run_steps(directory, progress));
-  }
+  Task<Status> task = restore_collections(cluster, manifest, options, record, progress);
+  if (!path.empty()) task = run_with_checkpoints(runtime, std::move(task), path, record);
+  CO_RETURN_IF_ERROR(co_await task);
   for (const messages::UserRecord& user : manifest.users())
     CO_RETURN_IF_ERROR(co_await restore_user(cluster, user));
-  co_return Status();
+  if (path.empty()) co_return Status();
+  co_return co_await run_in_background(
+      runtime, ThreadPool::bulk,
+      [&file_system = runtime.get_file_system(), path] { return file_system.remove_path(path); });
 }
 
 }  // namespace waybill::backup

@@ -17,10 +17,18 @@ Task<Status> restore_user(ClusterAccess cluster, const messages::UserRecord& use
 // When restored TTL indexes keep their expireAfterSeconds.
 enum class ExpiryPolicy : std::uint8_t { always, unless_documents_expired, never };
 
+struct RestoreOptions {
+  std::string directory;
+  ExpiryPolicy expiry_policy = ExpiryPolicy::unless_documents_expired;
+  // Unless it is empty, the file of a RestoreRecord. The restore continues from it if it exists,
+  // and deletes it on success.
+  std::string progress_path;
+};
+
 // Creates the manifest's databases, collections, indexes and users in a running cluster, with any
-// number of shards. Changes nothing if one of the collections exists. Call verify_backup first.
-Task<Status> restore_backup(ClusterAccess cluster, const std::string& directory,
-                            const Manifest& manifest, ExpiryPolicy expiry_policy,
-                            Progress& progress);
+// number of shards. Changes nothing if one of the collections exists, unless the interrupted
+// restore created it. Call verify_backup first.
+Task<Status> restore_backup(ClusterAccess cluster, const Manifest& manifest,
+                            const RestoreOptions& options, Progress& progress);
 
 }  // namespace waybill::backup

@@ -1,4 +1,4 @@
-// waybill archive, waybill roll-forward
+// waybill archive, waybill roll-forward, waybill prune-archive
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
@@ -6,6 +6,7 @@
 
 #include <csignal>
 #include <cstdio>
+#include <thread>
 
 #include "backup/archive/archive_files.h"
 #include "backup/archive/archiver.h"
@@ -14,12 +15,15 @@
 #include "backup/backup_files.h"
 #include "cli/cluster_target.h"
 #include "cli/commands.h"
+#include "cli/output_lock.h"
 #include "node/http_server.h"
 
 namespace waybill::cli {
 namespace {
 
 constexpr Duration credentials_interval = 2s;
+// The size of the thread pool.
+const unsigned max_thread_count = RealRuntimeOptions().read_thread_count;
 
 struct Arguments {
   ClusterTarget target;
@@ -92,7 +96,6 @@ Status run_roll_forward(const Arguments& arguments) {
   RealRuntime runtime({.log_level = LogLevel::off});
   FileSystem& file_system = runtime.get_file_system();
   backup::RollForwardOptions options = arguments.options;
-  options.nonce = runtime.generate_random();
   ASSIGN_OR_RETURN(const backup::Manifest base,
                    backup::read_manifest(file_system, options.backup_directory));
   if (arguments.time_text.empty()) {
@@ -111,9 +114,24 @@ Status run_roll_forward(const Arguments& arguments) {
   }
   if (options.output_directory.empty()) return {};
   ASSIGN_OR_RETURN(const backup::Manifest manifest,
-                   backup::roll_forward(file_system, base, options));
+                   run_with_output_lock(file_system, options.output_directory, [&] {
+                     return runtime.run_task(backup::roll_forward(runtime, base, options));
+                   }));
   fmt::print("Wrote {} collections and {} documents as of {}.\n", manifest.collections_size(),
              backup::count_documents(manifest), backup::format_time(options.end_time));
+  return {};
+}
+
+Status run_prune(const Arguments& arguments) {
+  RealRuntime runtime({.log_level = LogLevel::off});
+  FileSystem& file_system = runtime.get_file_system();
+  const backup::RollForwardOptions& options = arguments.options;
+  ASSIGN_OR_RETURN(const backup::Manifest manifest,
+                   backup::read_manifest(file_system, options.backup_directory));
+  ASSIGN_OR_RETURN(const std::size_t file_count,
+                   backup::prune_archive(file_system, manifest, options.archive));
+  fmt::print("Deleted {} files from before {}.\n", file_count,
+             backup::format_time(HybridTime{manifest.time()}));
   return {};
 }
 
@@ -151,6 +169,20 @@ void register_archive_commands(CLI::App& app, int& exit_code) {
   roll.add_option("--collection", options.collection, "Write only this collection")
       ->type_name("DATABASE.NAME")
       ->needs(output);
+  options.thread_count = std::clamp(std::thread::hardware_concurrency(), 1U, max_thread_count / 2);
+  roll.add_option("--threads", options.thread_count, "Each takes about 256 MiB of memory")
+      ->check(CLI::Range(1U, max_thread_count))
+      ->capture_default_str();
+
+  CLI::App& prune = *app.add_subcommand(
+      "prune-archive", "Delete the archived changes that precede the oldest backup");
+  set_action(prune, exit_code, [arguments] { return run_prune(*arguments); });
+  prune.add_option("--archive", options.archive, "The archive")->type_name("DIRECTORY")->required();
+  prune
+      .add_option("--oldest-backup", options.backup_directory,
+                  "Earlier backups can no longer be rolled forward")
+      ->type_name("DIRECTORY")
+      ->required();
 }
 
 }  // namespace waybill::cli

@@ -11,6 +11,7 @@
 #include "backup/shard_restore.h"
 #include "cli/cluster_target.h"
 #include "cli/commands.h"
+#include "cli/output_lock.h"
 #include "document/value.h"
 #include "router/protocol/namespace_name.h"
 
@@ -26,6 +27,8 @@ struct Arguments {
   std::string collection;
   std::string new_name;
   std::string shard_name;
+  std::string progress_path;
+  bool is_resumable = false;
   bool is_verification = false;
   bool keeps_ttl = false;
   backup::ShardRestoreOptions shard_options;
@@ -60,11 +63,16 @@ void print_summary(std::string_view verb, const backup::Manifest& manifest) {
 Status run_backup(const Arguments& arguments) {
   return run_on_cluster(arguments.target, [&](Administrator& administrator) -> Status {
     backup::Progress progress;
-    ASSIGN_OR_RETURN(
-        const backup::Manifest manifest,
-        run_with_progress(administrator.get_runtime(), progress,
-                          backup::create_backup(get_cluster_access(administrator),
-                                                arguments.backup_directory, progress)));
+    RealRuntime& runtime = administrator.get_runtime();
+    const std::string& directory = arguments.backup_directory;
+    ASSIGN_OR_RETURN(const backup::Manifest manifest,
+                     run_with_output_lock(runtime.get_file_system(), directory, [&] {
+                       return run_with_progress(
+                           runtime, progress,
+                           backup::create_backup(get_cluster_access(administrator), directory,
+                                                 progress, arguments.is_resumable));
+                     }));
+    for (const std::string& notice : progress.notices) fmt::print("{}\n", notice);
     print_summary("Backed up", manifest);
     return {};
   });
@@ -121,10 +129,11 @@ Status load_backup(Administrator& administrator, const Arguments& arguments,
   const bool is_whole = arguments.shard_name.empty();
   backup::ShardRestoreOptions shard_options = arguments.shard_options;
   shard_options.matches_by_name = !arguments.new_name.empty();
+  const backup::RestoreOptions options{directory, choose_expiry_policy(arguments),
+                                       arguments.progress_path};
   const Status status = run_with_progress(
       administrator.get_runtime(), progress,
-      is_whole ? backup::restore_backup(cluster, directory, manifest,
-                                        choose_expiry_policy(arguments), progress)
+      is_whole ? backup::restore_backup(cluster, manifest, options, progress)
                : backup::restore_shard(cluster, directory, manifest, arguments.shard_name,
                                        shard_options, progress));
   for (const std::string& notice : progress.notices) fmt::print("{}\n", notice);
@@ -190,8 +199,12 @@ CLI::App& add_command(CLI::App& app, int& exit_code, const std::shared_ptr<Argum
 
 void register_backup_commands(CLI::App& app, int& exit_code) {
   const auto arguments = std::make_shared<Arguments>();
-  add_command(app, exit_code, arguments, "backup", "Copy one consistent cut of a running cluster",
-              run_backup)
+  CLI::App& backup = add_command(app, exit_code, arguments, "backup",
+                                 "Copy one consistent cut of a running cluster", run_backup);
+  backup.add_flag("--resume", arguments->is_resumable,
+                  "Continue an interrupted backup in --output if there is one, and have the "
+                  "members keep the cut for 10 minutes after an interruption");
+  backup
       .add_option("--output", arguments->backup_directory,
                   "An empty or missing directory for the backup")
       ->type_name("DIRECTORY")
@@ -217,6 +230,11 @@ void register_backup_commands(CLI::App& app, int& exit_code) {
       restore.add_option("--shard", arguments->shard_name, "Load only this shard's lost ranges")
           ->type_name("NAME")
           ->excludes("--keep-ttl");
+  restore
+      .add_option("--progress-file", arguments->progress_path,
+                  "Record the progress here, and continue from it after an interruption")
+      ->type_name("FILE")
+      ->excludes(shard);
   restore
       .add_flag("--assume-same-cluster", arguments->shard_options.assumes_same_cluster,
                 "Accept a backup that has no cluster identifier")

@@ -7,7 +7,9 @@ namespace {
 
 constexpr Duration snapshot_timeout = 5s;
 
-Task<Result<Empty>> serve_hold(SnapshotHolder& holder, const HoldSnapshotRequest& request) {
+Task<Result<Empty>> serve_hold(SnapshotHolder& holder, Gauge& backup_seconds,
+                               const HoldSnapshotRequest& request) {
+  if (request.is_backed_up()) backup_seconds.set_value(get_seconds(HybridTime{request.time()}));
   CO_RETURN_IF_ERROR(holder.hold_snapshot(HybridTime{request.time()}, request.duration_ms() * 1ms,
                                           request.member_name()));
   co_return Empty();
@@ -74,8 +76,12 @@ Task<Result<ScanSnapshotReply>> serve_scan(LocalMember& member,
 
 void register_snapshot_handlers(rpc::Server& server, LocalMember& member) {
   SnapshotHolder& holder = member.get_applier().get_snapshot_holder();
-  server.register_handler(hold_snapshot_method,
-                          [&holder](const auto& request) { return serve_hold(holder, request); });
+  Gauge& backup_seconds = member.get_context().runtime.get_metrics().get_gauge(
+      "waybill_last_backup_timestamp_seconds",
+      "On a config member: the time of the last backup that completed since this process started");
+  server.register_handler(hold_snapshot_method, [&holder, &backup_seconds](const auto& request) {
+    return serve_hold(holder, backup_seconds, request);
+  });
   server.register_handler(scan_snapshot_method,
                           [&member](const auto& request) { return serve_scan(member, request); });
   server.register_handler(compute_digest_method,

@@ -76,7 +76,7 @@ Task<> RestoreWorkload::finish() {
   for (int index = 0; index < restore_count && !changes.empty(); ++index) {
     // Later changes of the same time may not have been streamed.
     const HybridTime time{to_underlying(random_.choose_element(changes).time) - 1};
-    const Status status = check_time(time, fmt::format("/restore{}", index));
+    const Status status = co_await check_time(time, fmt::format("/restore{}", index));
     if (status.ok()) continue;
     const std::string& message = status.error().message;
     if (reports_lost_history(message)) {
@@ -129,23 +129,24 @@ bool RestoreWorkload::reports_lost_history(const std::string& message) const {
   return stream_.get_log_monitor().has_lost_history(match[1], start_time);
 }
 
-Status RestoreWorkload::check_time(HybridTime time, const std::string& output_directory) {
+Task<Status> RestoreWorkload::check_time(HybridTime time, std::string output_directory) {
   FileSystem& file_system = runtime_.get_file_system();
   const backup::RollForwardOptions options{.backup_directory = backup_directory,
                                            .archive = archive_directory,
                                            .output_directory = output_directory,
                                            .end_time = time,
+                                           .thread_count = 4,
                                            .partition_bytes = 64 * kibibyte};
-  ASSIGN_OR_RETURN(const backup::Manifest manifest,
-                   backup::roll_forward(file_system, *backup_, options));
+  CO_ASSIGN_OR_RETURN(const backup::Manifest manifest,
+                      co_await backup::roll_forward(runtime_, *backup_, options));
   std::map<std::string, checker::CollectionState> restored;
   for (const backup::CollectionBackup& collection : manifest.collections()) {
     const std::string name = collection.metadata().name().substr(database_name.size() + 1);
     if (!stream_.includes_collection(name)) continue;
-    RETURN_IF_ERROR(read_documents(file_system, output_directory, collection, restored[name]));
+    CO_RETURN_IF_ERROR(read_documents(file_system, output_directory, collection, restored[name]));
   }
   WAYBILL_PROBE(runtime_, "restore_compared");
-  return checker::check_restore(stream_.get_changes(), time, std::move(restored));
+  co_return checker::check_restore(stream_.get_changes(), time, std::move(restored));
 }
 
 }  // namespace waybill::simulation

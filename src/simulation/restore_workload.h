@@ -27,7 +27,7 @@ class RestoreWorkload {
   std::optional<std::string> find_incomplete_set(HybridTime time);
   // True if a roll-forward's error names a gap whose start no member of that set held any more.
   bool reports_lost_history(const std::string& message) const;
-  Status check_time(HybridTime time, const std::string& output_directory);
+  Task<Status> check_time(HybridTime time, std::string output_directory);
 
   Cluster& cluster_;
   Runtime& runtime_;

@@ -1,6 +1,7 @@
 // One wrong wall clock, on a member, a router or the host of a tool.
 import assert from 'node:assert/strict';
-import { readFile, readdir } from 'node:fs/promises';
+import { execFileSync } from 'node:child_process';
+import { readdir } from 'node:fs/promises';
 import path from 'node:path';
 import { test } from 'node:test';
 import { BSON, Timestamp } from 'mongodb';
@@ -165,8 +166,10 @@ test('a backup from a host with a wrong clock does not move cluster time', async
 /** Returns the `_id` of every document in the backup that has a string there. */
 async function readIdentifiers(directory) {
   const identifiers = new Set();
-  for (const name of (await readdir(directory)).filter((name) => name.endsWith('.bson'))) {
-    const bytes = await readFile(path.join(directory, name));
+  for (const name of (await readdir(directory)).filter((name) => name.endsWith('.zst'))) {
+    const bytes = execFileSync('zstd', ['-dcf', path.join(directory, name)], {
+      maxBuffer: 2 ** 30,
+    });
     for (let offset = 0; offset < bytes.length; offset += bytes.readInt32LE(offset)) {
       const { _id } = BSON.deserialize(bytes.subarray(offset, offset + bytes.readInt32LE(offset)));
       if (typeof _id === 'string') identifiers.add(_id);

@@ -12,7 +12,7 @@
 namespace waybill::backup {
 namespace {
 
-// A file ends at either limit. They are the unit in which an operator deletes old changes.
+// A file ends at either limit. They are the unit in which old changes are deleted.
 constexpr std::uint64_t max_file_bytes = 256 * mebibyte;
 constexpr std::uint32_t max_file_seconds = 3600;
 
@@ -131,6 +131,29 @@ ArchiveEnd find_archive_end(FileSystem& file_system, const std::string& set_dire
     if (end.status.ok()) end.status = std::move(status);
   }
   return end;
+}
+
+Result<std::size_t> remove_files_before(FileSystem& file_system, const std::string& set_directory,
+                                        HybridTime time) {
+  ASSIGN_OR_RETURN(const std::vector<ArchiveFile> files, list_files(file_system, set_directory));
+  const ArchiveEnd end = find_archive_end(file_system, set_directory, /*requires_durability=*/true);
+  RETURN_IF_ERROR(end.status);
+  // A file that ends before the archive does is not the last.
+  time = std::min(time, end.time);
+  std::size_t removed_count = 0;
+  for (const ArchiveFile& file : files) {
+    if (!file.has_only_first_frame_after(time)) break;
+    bool is_needed = false;
+    const Status status = visit_frames(file_system, file.path, [&](const ArchiveFrame& frame) {
+      is_needed = HybridTime{frame.complete_time()} >= time;
+      return false;
+    });
+    if (!status.ok() && status.error().code != ErrorCode::corruption) return status.error();
+    if (is_needed) continue;
+    RETURN_IF_ERROR(file_system.remove_path(file.path));
+    ++removed_count;
+  }
+  return removed_count;
 }
 
 Status visit_archive(FileSystem& file_system, const std::string& set_directory,

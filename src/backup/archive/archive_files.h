@@ -62,6 +62,11 @@ struct ArchiveEnd {
 ArchiveEnd find_archive_end(FileSystem& file_system, const std::string& set_directory,
                             bool requires_durability = false);
 
+// Deletes the files that certainly have no change after `time`, except the last, from which the
+// archiver continues. Returns their number.
+Result<std::size_t> remove_files_before(FileSystem& file_system, const std::string& set_directory,
+                                        HybridTime time);
+
 // Visits every intact frame, whatever gaps and overlaps there are.
 Status visit_archive(FileSystem& file_system, const std::string& set_directory,
                      absl::FunctionRef<void(const ArchiveFrame& frame)> visitor);

@@ -8,6 +8,8 @@ namespace waybill::backup {
 namespace {
 
 constexpr std::size_t max_buffered_bytes = 256 * mebibyte;
+// With thousands of partitions, smaller writes would cost more than this memory.
+constexpr std::size_t min_block_bytes = 64 * kibibyte;
 
 }  // namespace
 
@@ -17,32 +19,24 @@ std::string ChangePartitions::get_path(std::size_t index) const {
 
 Status ChangePartitions::add_change(const messages::Change& change) {
   const auto hash = static_cast<std::uint64_t>(document::hash_value(get_changed_id(change)));
-  std::string& buffer = partitions_[hash % partitions_.size()].buffer;
-  const std::size_t size = change.ByteSizeLong();
-  append_little_endian(buffer, static_cast<std::uint32_t>(size));
-  change.AppendToString(&buffer);
-  buffered_bytes_ += size;
-  return buffered_bytes_ < max_buffered_bytes ? Status() : flush_buffers();
-}
-
-Status ChangePartitions::flush_buffers() {
-  for (std::size_t index = 0; index < partitions_.size(); ++index) {
-    Partition& partition = partitions_[index];
-    const std::string block = std::exchange(partition.buffer, {});
-    if (block.empty()) continue;
-    ASSIGN_OR_RETURN(const auto file,
-                     file_system_.open_file(get_path(index), OpenMode::read_write));
-    RETURN_IF_ERROR(file->write_at(partition.file_bytes, block));
-    partition.blocks.push_back({block.size(), compute_checksum(block)});
-    partition.file_bytes += block.size();
-  }
-  buffered_bytes_ = 0;
+  const std::size_t index = hash % partitions_.size();
+  Partition& partition = partitions_[index];
+  const std::scoped_lock lock(partition.mutex);
+  append_little_endian(partition.buffer, static_cast<std::uint32_t>(change.ByteSizeLong()));
+  change.AppendToString(&partition.buffer);
+  if (partition.buffer.size() < std::max(max_buffered_bytes / partitions_.size(), min_block_bytes))
+    return {};
+  ASSIGN_OR_RETURN(const auto file, file_system_.open_file(get_path(index), OpenMode::read_write));
+  RETURN_IF_ERROR(file->write_at(partition.file_bytes, partition.buffer));
+  partition.blocks.push_back({partition.buffer.size(), compute_checksum(partition.buffer)});
+  partition.file_bytes += partition.buffer.size();
+  partition.buffer.clear();
   return {};
 }
 
 Status ChangePartitions::drain_partition(std::size_t index,
                                          absl::FunctionRef<void(messages::Change)> visitor) {
-  const Partition partition = std::exchange(partitions_[index], {});
+  Partition& partition = partitions_[index];
   const auto visit_block = [&](std::string_view block) -> Status {
     while (!block.empty()) {
       const std::size_t size = load_little_endian<std::uint32_t>(block.data());
@@ -67,7 +61,7 @@ Status ChangePartitions::drain_partition(std::size_t index,
     RETURN_IF_ERROR(visit_block(block));
     offset += block_size;
   }
-  RETURN_IF_ERROR(visit_block(partition.buffer));
+  RETURN_IF_ERROR(visit_block(std::exchange(partition.buffer, {})));
   return file_system_.remove_path(get_path(index));
 }
 

@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <mutex>
 #include <string>
 #include <vector>
 
@@ -11,7 +12,8 @@
 namespace waybill::backup {
 
 // Divides changes among temporary files by their document's _id, so that each part can be replayed
-// in memory. Every method blocks.
+// in memory. Every method blocks. Threads may add changes at once, and then drain different
+// partitions at once.
 class ChangePartitions {
  public:
   // `directory` exists.
@@ -28,6 +30,7 @@ class ChangePartitions {
     std::uint64_t checksum;
   };
   struct Partition {
+    std::mutex mutex;
     // Serialized changes, each after its size.
     std::string buffer;
     // The content of the file. Each block was once the buffer.
@@ -36,12 +39,10 @@ class ChangePartitions {
   };
 
   std::string get_path(std::size_t index) const;
-  Status flush_buffers();
 
   FileSystem& file_system_;
   std::string directory_;
   std::vector<Partition> partitions_;
-  std::size_t buffered_bytes_ = 0;
 };
 
 }  // namespace waybill::backup

@@ -1,7 +1,6 @@
 #include "backup/archive/frame_file.h"
 
-#include <zstd.h>
-
+#include "backup/compression.h"
 #include "base/bytes.h"
 
 namespace waybill::backup {
@@ -39,10 +38,9 @@ struct FrameReader {
                         "{} has format version {}, but this release reads {}", path, version,
                         format_version);
     }
-    std::string bytes(ZSTD_getFrameContentSize(body.data(), body.size()), '\0');
+    const std::optional<std::string> bytes = decompress_frame(body, INT32_MAX);
     ArchiveFrame frame;
-    if (ZSTD_decompress(bytes.data(), bytes.size(), body.data(), body.size()) != bytes.size() ||
-        !frame.ParseFromString(bytes)) {
+    if (!bytes || !frame.ParseFromString(*bytes)) {
       return make_error(ErrorCode::io_error, "{} has a malformed frame at offset {}", path, offset);
     }
     offset = body_offset + body_bytes;
@@ -75,14 +73,9 @@ struct FrameReader {
 }  // namespace
 
 std::string encode_frame(const ArchiveFrame& frame) {
-  const std::string content = frame.SerializeAsString();
-  std::string bytes(header_bytes + ZSTD_compressBound(content.size()), '\0');
-  const std::size_t size = ZSTD_compress(bytes.data() + header_bytes, bytes.size() - header_bytes,
-                                         content.data(), content.size(), /*compressionLevel=*/1);
-  CHECK(!ZSTD_isError(size), "{}", ZSTD_getErrorName(size));
-  bytes.resize(header_bytes + size);
+  std::string bytes = std::string(header_bytes, '\0') + compress_frame(frame.SerializeAsString());
   store_little_endian(bytes.data(), format_version);
-  store_little_endian(bytes.data() + 4, static_cast<std::uint32_t>(size));
+  store_little_endian(bytes.data() + 4, static_cast<std::uint32_t>(bytes.size() - header_bytes));
   store_little_endian(
       bytes.data() + 8,
       compute_checksum(std::string_view(bytes).substr(header_bytes), format_version));

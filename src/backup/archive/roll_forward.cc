@@ -6,6 +6,7 @@
 #include "backup/archive/document_replay.h"
 #include "backup/backup.h"
 #include "backup/backup_files.h"
+#include "runtime/executor.h"
 
 namespace waybill::backup {
 namespace {
@@ -14,6 +15,8 @@ using messages::Change;
 
 // The memory that the replay of a document or a change takes beside its bytes.
 constexpr std::uint64_t replay_overhead_bytes = 400;
+// A smaller partition is not worth a thread and a file of its own.
+constexpr std::uint64_t min_partition_bytes = 16 * mebibyte;
 
 std::string get_config_directory(const std::string& archive, const Manifest& manifest) {
   return get_set_directory(archive, "config", manifest.config_set_id());
@@ -38,35 +41,69 @@ Status check_same_cluster(FileSystem& file_system, const Manifest& manifest,
                     archive);
 }
 
-class RollForward {
+// The const methods block, and run on several threads at once.
+class RollForward : public std::enable_shared_from_this<RollForward> {
  public:
-  RollForward(FileSystem& file_system, const Manifest& base, const RollForwardOptions& options)
-      : file_system_(file_system), base_(base), options_(options), catalog_(base) {}
+  RollForward(Runtime& runtime, Manifest base, RollForwardOptions options)
+      : runtime_(runtime),
+        file_system_(runtime.get_file_system()),
+        base_(std::move(base)),
+        options_(std::move(options)),
+        catalog_(base_) {}
 
-  Result<Manifest> run() {
-    RETURN_IF_ERROR(read_set(base_.config_set_id(), get_config_directory(options_.archive, base_),
-                             HybridTime{base_.time()}, options_.end_time,
-                             [&](const Change& change) { return catalog_.apply_change(change); }));
-    manifest_ = catalog_.make_manifest(options_.end_time);
-    RETURN_IF_ERROR(select_collections());
-    ASSIGN_OR_RETURN(
-        const auto claim,
-        DirectoryClaim::acquire(file_system_, options_.output_directory, options_.nonce));
-    ASSIGN_OR_RETURN(const std::size_t partition_count, count_partitions());
-    ChangePartitions partitions(file_system_, options_.output_directory, partition_count);
-    RETURN_IF_ERROR(
-        visit_changes([&](const Change& change) { return partitions.add_change(change); }));
-    RETURN_IF_ERROR(add_base_documents(partitions));
-    for (std::size_t index = 0; index < partition_count; ++index) {
-      RETURN_IF_ERROR(replay_partition(partitions, index));
-    }
-    manifest_.mutable_last_entry_times()->insert(last_entry_times_.begin(),
-                                                 last_entry_times_.end());
-    RETURN_IF_ERROR(write_manifest(file_system_, options_.output_directory, manifest_));
-    return std::move(manifest_);
+  Task<Result<Manifest>> run_steps() {
+    CO_RETURN_IF_ERROR(replay_catalog());
+    CO_RETURN_IF_ERROR(select_collections());
+    CO_RETURN_IF_ERROR(create_empty_directory(file_system_, options_.output_directory));
+    CO_ASSIGN_OR_RETURN(const std::size_t partition_count, co_await count_partitions());
+    partitions_ = std::make_unique<ChangePartitions>(file_system_, options_.output_directory,
+                                                     partition_count);
+    CO_RETURN_IF_ERROR(co_await fill_partitions());
+    std::vector<Task<Status>> replays;
+    replays.reserve(partition_count);
+    for (std::size_t index = 0; index < partition_count; ++index)
+      replays.push_back(add_partition(index));
+    CO_RETURN_IF_ERROR(
+        co_await run_in_parallel(runtime_, std::move(replays), options_.thread_count));
+    CO_RETURN_IF_ERROR(write_manifest(file_system_, options_.output_directory, manifest_));
+    co_return std::move(manifest_);
   }
 
  private:
+  using ChangeVisitor = absl::FunctionRef<Status(const Change& change)>;
+
+  // What one partition adds to a collection.
+  struct Part {
+    DocumentFile file;
+    std::map<int, std::uint64_t> bytes_by_range_index;
+  };
+
+  template <typename Function>
+  Task<std::invoke_result_t<Function>> run_on_thread(Function function) {
+    co_return co_await run_in_background(
+        runtime_, ThreadPool::read, [self = shared_from_this(), function] { return function(); });
+  }
+
+  Status replay_catalog() {
+    ASSIGN_OR_RETURN(const HybridTime last_entry_time,
+                     read_set(base_.config_set_id(), get_config_directory(options_.archive, base_),
+                              HybridTime{base_.time()}, options_.end_time,
+                              [&](const Change& change) { return catalog_.apply_change(change); }));
+    manifest_ = catalog_.make_manifest(options_.end_time);
+    record_last_entry_time(base_.config_set_id(), last_entry_time);
+    for (const CatalogReplay::Shard& shard : catalog_.get_shards()) {
+      if (!shard.reset_time) continue;
+      return make_error(ErrorCode::corruption, "the archive has a gap: {} was reset at {}",
+                        shard.record.name(), format_time(*shard.reset_time));
+    }
+    return {};
+  }
+
+  void record_last_entry_time(std::uint64_t set_id, HybridTime time) {
+    std::uint64_t& recorded = (*manifest_.mutable_last_entry_times())[set_id];
+    recorded = std::max(recorded, to_underlying(time));
+  }
+
   Status select_collections() {
     manifest_.set_is_selection(base_.is_selection() || !options_.collection.empty());
     if (manifest_.is_selection()) {
@@ -99,58 +136,94 @@ class RollForward {
     });
   }
 
-  Result<std::size_t> count_partitions() {
+  Task<Result<std::size_t>> count_partitions() {
     std::uint64_t total_bytes = count_bytes(base_) + count_documents(base_) * replay_overhead_bytes;
-    RETURN_IF_ERROR(visit_changes([&](const Change& change) {
-      total_bytes += change.ByteSizeLong() + replay_overhead_bytes;
-      return Status();
-    }));
-    return total_bytes / options_.partition_bytes + 1;
+    std::vector<Task<Status>> tasks;
+    for (const CatalogReplay::Shard& shard : catalog_.get_shards())
+      tasks.push_back(measure_changes(shard, total_bytes));
+    CO_RETURN_IF_ERROR(co_await run_in_parallel(runtime_, std::move(tasks), options_.thread_count));
+    co_return 1 + std::max(total_bytes / options_.partition_bytes,
+                           std::min(total_bytes / min_partition_bytes, options_.thread_count - 1));
   }
 
-  // As read_archive, and updates last_entry_times_.
-  Status read_set(std::uint64_t set_id, const std::string& directory, HybridTime after_time,
-                  HybridTime end_time, absl::FunctionRef<Status(const Change& change)> visitor) {
-    // The backup depends on no entry of a shard that was added later.
-    const HybridTime base_time =
-        after_time == HybridTime{base_.time()} ? get_last_entry_time(base_, set_id) : HybridTime{};
-    std::uint64_t& last_time = last_entry_times_[set_id];
-    last_time = std::max(last_time, to_underlying(base_time));
-    return read_archive(file_system_, directory, base_time, after_time, end_time,
-                        [&](const Change& change) {
-                          last_time = std::max(last_time, change.time());
-                          return visitor(change);
-                        });
+  Task<Status> measure_changes(const CatalogReplay::Shard& shard, std::uint64_t& total_bytes) {
+    const auto byte_count = std::make_shared<std::uint64_t>();
+    CO_ASSIGN_OR_RETURN(const HybridTime time, co_await run_on_thread([this, &shard, byte_count] {
+                          return visit_changes(shard, [&](const Change& change) {
+                            *byte_count += change.ByteSizeLong() + replay_overhead_bytes;
+                            return Status();
+                          });
+                        }));
+    total_bytes += *byte_count;
+    record_last_entry_time(shard.record.set_id(), time);
+    co_return Status();
   }
 
-  Status visit_changes(absl::FunctionRef<Status(const Change& change)> visitor) {
-    for (const CatalogReplay::Shard& shard : catalog_.get_shards()) {
-      if (shard.reset_time) {
-        return make_error(ErrorCode::corruption, "the archive has a gap: {} was reset at {}",
-                          shard.record.name(), format_time(*shard.reset_time));
-      }
-      RETURN_IF_ERROR(read_set(
-          shard.record.set_id(), get_shard_directory(options_.archive, shard), shard.start_time,
-          shard.end_time.value_or(options_.end_time), [&](const Change& change) {
-            return outputs_.contains(change.incarnation()) ? visitor(change) : Status();
-          }));
-    }
-    return {};
-  }
-
-  Status add_base_documents(ChangePartitions& partitions) const {
-    Change change;
-    const auto add_document = [&](std::string& document) {
-      change.set_document(std::move(document));
-      return partitions.add_change(change);
-    };
+  Task<Status> fill_partitions() {
+    std::vector<Task<Status>> tasks;
+    for (const CatalogReplay::Shard& shard : catalog_.get_shards())
+      tasks.push_back(run_on_thread([this, &shard] { return add_changes(shard); }));
     for (const CollectionBackup& backup : base_.collections()) {
-      change.set_incarnation(backup.metadata().incarnation());
-      if (!outputs_.contains(change.incarnation())) continue;
-      for (const DocumentFile& file : backup.files())
-        RETURN_IF_ERROR(visit_documents(options_.backup_directory, file, add_document));
+      const std::uint64_t incarnation = backup.metadata().incarnation();
+      if (!outputs_.contains(incarnation)) continue;
+      for (const DocumentFile& file : backup.files()) {
+        tasks.push_back(run_on_thread(
+            [this, incarnation, &file] { return add_base_documents(incarnation, file); }));
+      }
     }
+    return run_in_parallel(runtime_, std::move(tasks), options_.thread_count);
+  }
+
+  Task<Status> add_partition(std::size_t index) {
+    CO_ASSIGN_OR_RETURN(const auto parts,
+                        co_await run_on_thread([this, index] { return replay_partition(index); }));
+    for (const auto& [incarnation, part] : parts) {
+      CollectionBackup& output = *outputs_.at(incarnation);
+      *output.add_files() = part.file;
+      for (const auto& [range_index, byte_count] : part.bytes_by_range_index) {
+        RangeSummary& range = *output.mutable_ranges(range_index);
+        range.set_document_bytes(range.document_bytes() + byte_count);
+      }
+    }
+    co_return Status();
+  }
+
+  // As read_archive. Returns the time of the set's last entry that the result depends on.
+  Result<HybridTime> read_set(std::uint64_t set_id, const std::string& directory,
+                              HybridTime after_time, HybridTime end_time,
+                              ChangeVisitor visitor) const {
+    // The backup depends on no entry of a shard that was added later.
+    HybridTime last_time =
+        after_time == HybridTime{base_.time()} ? get_last_entry_time(base_, set_id) : HybridTime{};
+    RETURN_IF_ERROR(read_archive(file_system_, directory, last_time, after_time, end_time,
+                                 [&](const Change& change) {
+                                   last_time = std::max(last_time, HybridTime{change.time()});
+                                   return visitor(change);
+                                 }));
+    return last_time;
+  }
+
+  Result<HybridTime> visit_changes(const CatalogReplay::Shard& shard, ChangeVisitor visitor) const {
+    return read_set(shard.record.set_id(), get_shard_directory(options_.archive, shard),
+                    shard.start_time, shard.end_time.value_or(options_.end_time),
+                    [&](const Change& change) {
+                      return outputs_.contains(change.incarnation()) ? visitor(change) : Status();
+                    });
+  }
+
+  Status add_changes(const CatalogReplay::Shard& shard) const {
+    RETURN_IF_ERROR(visit_changes(
+        shard, [&](const Change& change) { return partitions_->add_change(change); }));
     return {};
+  }
+
+  Status add_base_documents(std::uint64_t incarnation, const DocumentFile& file) const {
+    Change change;
+    change.set_incarnation(incarnation);
+    return visit_documents(options_.backup_directory, file, [&](std::string& document) {
+      change.set_document(std::move(document));
+      return partitions_->add_change(change);
+    });
   }
 
   // Fails at the end of a file that does not match its checksum.
@@ -164,55 +237,59 @@ class RollForward {
     }
   }
 
-  Status replay_partition(ChangePartitions& partitions, std::size_t index) {
+  // Returns the parts by incarnation.
+  Result<std::map<std::uint64_t, Part>> replay_partition(std::size_t index) const {
     std::map<std::uint64_t, DocumentReplay> replays;
     for (const auto& [incarnation, output] : outputs_) {
+      const auto& [backup, rekey_time] = catalog_.get_collections().at(incarnation);
       ASSIGN_OR_RETURN(auto pattern, document::ShardKeyPattern::parse(
-                                         document::DocumentView(output->metadata().shard_key())));
-      replays.try_emplace(incarnation, std::move(pattern),
-                          catalog_.get_collections().at(incarnation).rekey_time);
+                                         document::DocumentView(backup.metadata().shard_key())));
+      replays.try_emplace(incarnation, std::move(pattern), rekey_time);
     }
-    RETURN_IF_ERROR(partitions.drain_partition(index, [&](Change change) {
+    RETURN_IF_ERROR(partitions_->drain_partition(index, [&](Change change) {
       DocumentReplay& replay = replays.at(change.incarnation());
       replay.add_change(std::move(change));
     }));
+    std::map<std::uint64_t, Part> parts;
     for (auto& [incarnation, replay] : replays) {
       ASSIGN_OR_RETURN(const auto documents, replay.finish());
-      if (!documents.empty())
-        RETURN_IF_ERROR(write_documents(documents, index, *outputs_.at(incarnation)));
+      if (documents.empty()) continue;
+      ASSIGN_OR_RETURN(parts[incarnation], write_part(documents, incarnation, index));
     }
-    return {};
+    return parts;
   }
 
-  Status write_documents(const std::map<std::string, std::string>& documents, std::size_t index,
-                         CollectionBackup& output) const {
+  Result<Part> write_part(const std::map<std::string, std::string>& documents,
+                          std::uint64_t incarnation, std::size_t index) const {
+    const auto& ranges = catalog_.get_collections().at(incarnation).backup.ranges();
+    Part part;
     std::vector<std::string_view> values;
     int range_index = 0;
     for (const auto& [key, document] : documents) {
-      while (range_index + 1 < output.ranges_size() && output.ranges(range_index + 1).min() <= key)
-        ++range_index;
-      RangeSummary& range = *output.mutable_ranges(range_index);
-      range.set_document_bytes(range.document_bytes() + values.emplace_back(document).size());
+      while (range_index + 1 < ranges.size() && ranges[range_index + 1].min() <= key) ++range_index;
+      part.bytes_by_range_index[range_index] += values.emplace_back(document).size();
     }
-    DocumentFile file;
-    file.set_name(fmt::format("collection{}-part{}.bson", output.metadata().incarnation(), index));
+    part.file.set_name(
+        make_file_name(base_, fmt::format("collection{}-part{}", incarnation, index)));
     ASSIGN_OR_RETURN(DocumentWriter writer,
-                     DocumentWriter::create(file_system_, options_.output_directory, file));
+                     DocumentWriter::open(file_system_, options_.output_directory, part.file));
     RETURN_IF_ERROR(writer.append_documents(values));
-    RETURN_IF_ERROR(writer.sync());
-    file = *output.add_files() = writer.get_summary();
-    return visit_documents(options_.output_directory, file, [](std::string&) { return Status(); });
+    part.file = writer.get_summary();
+    RETURN_IF_ERROR(visit_documents(options_.output_directory, part.file,
+                                    [](std::string&) { return Status(); }));
+    return part;
   }
 
+  Runtime& runtime_;
   FileSystem& file_system_;
-  const Manifest& base_;
-  const RollForwardOptions& options_;
+  const Manifest base_;
+  const RollForwardOptions options_;
   CatalogReplay catalog_;
+  std::unique_ptr<ChangePartitions> partitions_;
+  // Only the loop's thread uses it.
   Manifest manifest_;
   // The collections of manifest_, by incarnation.
   std::map<std::uint64_t, CollectionBackup*> outputs_;
-  // Manifest::last_entry_times of the output.
-  std::map<std::uint64_t, std::uint64_t> last_entry_times_;
 };
 
 }  // namespace
@@ -248,14 +325,31 @@ Result<ArchiveSummary> summarize_archive(FileSystem& file_system, const Manifest
   return summary;
 }
 
-Result<Manifest> roll_forward(FileSystem& file_system, const Manifest& manifest,
-                              const RollForwardOptions& options) {
-  RETURN_IF_ERROR(check_same_cluster(file_system, manifest, options.archive));
+Task<Result<Manifest>> roll_forward(Runtime& runtime, Manifest manifest,
+                                    RollForwardOptions options) {
+  CO_RETURN_IF_ERROR(check_same_cluster(runtime.get_file_system(), manifest, options.archive));
   if (options.end_time < HybridTime{manifest.time()}) {
-    return make_error(ErrorCode::invalid_options, "the backup is of {}, which is later than {}",
-                      format_time(HybridTime{manifest.time()}), format_time(options.end_time));
+    co_return make_error(ErrorCode::invalid_options, "the backup is of {}, which is later than {}",
+                         format_time(HybridTime{manifest.time()}), format_time(options.end_time));
   }
-  return RollForward(file_system, manifest, options).run();
+  const auto job = std::make_shared<RollForward>(runtime, std::move(manifest), std::move(options));
+  co_return co_await job->run_steps();
+}
+
+Result<std::size_t> prune_archive(FileSystem& file_system, const Manifest& manifest,
+                                  const std::string& archive) {
+  RETURN_IF_ERROR(check_same_cluster(file_system, manifest, archive));
+  // A later frame may say that the set gave up its last entry in the backup, and must remain.
+  const auto prune_set = [&](std::string_view name, std::uint64_t set_id) {
+    return remove_files_before(file_system, get_set_directory(archive, name, set_id),
+                               get_last_entry_time(manifest, set_id));
+  };
+  ASSIGN_OR_RETURN(std::size_t file_count, prune_set("config", manifest.config_set_id()));
+  for (const messages::ShardRecord& shard : manifest.shards()) {
+    ASSIGN_OR_RETURN(const std::size_t count, prune_set(shard.name(), shard.set_id()));
+    file_count += count;
+  }
+  return file_count;
 }
 
 }  // namespace waybill::backup

@@ -4,11 +4,11 @@
 #include <string>
 #include <vector>
 
-#include "backup/manifest.pb.h"
+#include "backup/job.h"
 #include "base/hybrid_clock.h"
 #include "runtime/file_system.h"
 
-// Combines a backup with an archive, without a cluster. Every function blocks.
+// Combines a backup with an archive, without a cluster.
 namespace waybill::backup {
 
 // What an archive allows for one backup.
@@ -25,6 +25,7 @@ struct ArchiveSummary {
   std::vector<Drop> drops;
 };
 
+// Blocks.
 Result<ArchiveSummary> summarize_archive(FileSystem& file_system, const Manifest& manifest,
                                          const std::string& archive);
 
@@ -37,14 +38,19 @@ struct RollForwardOptions {
   HybridTime end_time{};
   // If not empty, the result holds only the collection that has this name at `end_time`.
   std::string collection;
-  // About this much memory holds the documents that are replayed at once.
-  std::uint64_t partition_bytes = 256 << 20;
-  // A random number; see DirectoryClaim.
-  std::uint64_t nonce = 0;
+  // How many shards, files or partitions are processed at once.
+  std::size_t thread_count = 1;
+  // About this much memory holds the documents that one thread replays.
+  std::uint64_t partition_bytes = 128 << 20;
 };
 
 // Writes the backup that would have been taken at options.end_time. Fails if the archive has a gap.
-Result<Manifest> roll_forward(FileSystem& file_system, const Manifest& manifest,
-                              const RollForwardOptions& options);
+Task<Result<Manifest>> roll_forward(Runtime& runtime, Manifest manifest,
+                                    RollForwardOptions options);
+
+// Deletes the files of `archive` that no roll-forward of this backup, or of a later one, needs.
+// Returns their number. Blocks.
+Result<std::size_t> prune_archive(FileSystem& file_system, const Manifest& manifest,
+                                  const std::string& archive);
 
 }  // namespace waybill::backup

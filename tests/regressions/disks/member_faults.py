@@ -14,6 +14,7 @@ import sys
 import time
 
 import bson
+from archive_support import read_backup_documents
 from harness import Cluster, is_running, run_case, run_waybill, wait_until
 from pymongo import DeleteOne, ReadPreference, ReplaceOne, UpdateOne
 from pymongo.errors import PyMongoError
@@ -407,11 +408,7 @@ class Trials:
             ).returncode
             == 0
         ):
-            documents = [
-                document
-                for path in glob.glob(f"{directory}/*.bson")
-                for document in bson.decode_all(open(path, "rb").read())
-            ]
+            documents = read_backup_documents(directory)
             self.compare("backup", [document for document in documents if "version" in document])
 
     def run_trial(self, activity):

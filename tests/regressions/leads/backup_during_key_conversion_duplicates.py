@@ -14,12 +14,12 @@ duplicate key.
 
 import collections
 import decimal
-import glob
 import os
 import subprocess
 import time
 
 import bson
+from archive_support import read_backup_documents
 from harness import BASE_PORT, IS_CONTROL, WAYBILL, run_case, run_waybill, wait_until
 from pymongo.errors import PyMongoError
 from saved_state import SavedCluster
@@ -71,10 +71,8 @@ def case():
         assert items.count_documents({"number": {"$gte": 0}}) == DOCUMENT_COUNT
         violation = None
         for directory, exit_status in exit_statuses.items():
-            counts = collections.Counter()
-            for path in glob.glob(os.path.join(directory, "*.bson")) if exit_status == 0 else []:
-                with open(path, "rb") as file:
-                    counts.update(document["number"] for document in bson.decode_file_iter(file))
+            documents = read_backup_documents(directory) if exit_status == 0 else []
+            counts = collections.Counter(document["number"] for document in documents)
             print(f"exit_status={exit_status} documents={counts.total()} distinct={len(counts)}")
             if exit_status != 0 or violation or counts.total() == len(counts) == DOCUMENT_COUNT:
                 continue

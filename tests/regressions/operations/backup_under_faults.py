@@ -8,7 +8,6 @@ backup_under_faults.py SEED DURATION_S
 """
 
 import collections
-import glob
 import os
 import random
 import shutil
@@ -17,7 +16,7 @@ import sys
 import threading
 import time
 
-import bson
+from archive_support import read_backup_documents
 from harness import Cluster, run_case, run_waybill
 from pymongo.errors import DuplicateKeyError, PyMongoError
 
@@ -123,13 +122,6 @@ def case():
                     cluster.start_node(node)
                 counts[action] += 1
 
-        def read_backup(directory):
-            documents = []
-            for path in glob.glob(f"{directory}/*.bson"):
-                with open(path, "rb") as file:
-                    documents += bson.decode_all(file.read())
-            return documents
-
         def check_backup(documents, minimums):
             if sorted(document["_id"] for document in documents if "is_renamed" in document) != [
                 *range(RENAMED_COUNT)
@@ -167,14 +159,18 @@ def case():
                 if result.returncode != 0:
                     print(result.stderr.strip().rpartition("\n")[2])
                     continue
-                if violation := check_backup(read_backup(directory), minimums):
+                if violation := check_backup(read_backup_documents(directory), minimums):
                     return violation
                 if last_directory:
                     shutil.rmtree(last_directory)
                 last_directory = directory
             stop_load.set()
             expected = sorted(
-                (document for document in read_backup(last_directory) if "writer" in document),
+                (
+                    document
+                    for document in read_backup_documents(last_directory)
+                    if "writer" in document
+                ),
                 key=lambda document: document["_id"],
             )
             for round_index in range(4):

@@ -14,7 +14,6 @@ rolled-forward backup.
 """
 
 import copy
-import glob
 import os
 import random
 import re
@@ -26,7 +25,7 @@ import time
 from collections import Counter
 
 import bson
-from archive_support import Archiver, remove_shard, roll_forward
+from archive_support import Archiver, read_backup_documents, remove_shard, roll_forward
 from bson import Decimal128, Int64, ObjectId
 from harness import BASE_PORT, Cluster, run_case, run_waybill
 from pymongo.errors import OperationFailure, PyMongoError
@@ -382,13 +381,8 @@ def summarize_collections(collections):
 
 
 def read_rolled_collections(directory):
-    collections = {}
-    for path in glob.glob(os.path.join(directory, "*.bson")):
-        with open(path, "rb") as file:
-            collections.setdefault(os.path.basename(path).split("-")[0], []).extend(
-                bson.decode_file_iter(file)
-            )
-    return collections.values()
+    prefixes = {name.split("-")[0] for name in os.listdir(directory) if ".bson" in name}
+    return [read_backup_documents(directory, f"{prefix}-*") for prefix in prefixes]
 
 
 def check_writes(events, acknowledged):

@@ -100,12 +100,12 @@ def roll_forward(backup_directory, archive_directory, output_directory, *argumen
     )
 
 
-def read_backup_documents(directory):
-    documents = []
-    for path in sorted(glob.glob(os.path.join(directory, "*.bson"))):
-        with open(path, "rb") as file:
-            documents += bson.decode_file_iter(file)
-    return documents
+def read_backup_documents(directory, pattern="*"):
+    """Returns the documents of the files whose names start with the glob `pattern`."""
+    paths = sorted(glob.glob(os.path.join(directory, f"{pattern}.bson*")))
+    # With --force, zstd copies a file that is not compressed.
+    command = ["zstd", "--decompress", "--stdout", "--force", "--quiet", *paths]
+    return bson.decode_all(subprocess.check_output(command)) if paths else []
 
 
 def remove_shard(client, shard_name):

@@ -6,12 +6,12 @@ Expected (K1): a backup that exits with 0 holds each document once.
 --control takes the backups after the conversion.
 """
 
-import glob
 import os
 import subprocess
 import time
 
 import bson
+from archive_support import read_backup_documents
 from harness import IS_CONTROL, WAYBILL, run_case
 from saved_state import SavedCluster
 
@@ -21,11 +21,7 @@ BACKUP_COUNT = 4
 
 
 def read_ids(directory):
-    ids = []
-    for path in glob.glob(os.path.join(directory, "*.bson")):
-        with open(path, "rb") as file:
-            ids.extend(document["_id"] for document in bson.decode_file_iter(file))
-    return sorted(ids)
+    return sorted(document["_id"] for document in read_backup_documents(directory))
 
 
 def create_state(cluster):
