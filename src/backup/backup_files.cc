@@ -165,7 +165,7 @@ Result<std::string> DocumentReader::read_compressed_batch() {
   while (!(frame_size = find_frame_size(buffer_))) {
     ASSIGN_OR_RETURN(const std::string bytes,
                      file_->read_at(actual_.stored_size() + buffer_.size(), transfer_bytes));
-    if (bytes.empty() && buffer_.empty()) return bytes;
+    if (bytes.empty() && buffer_.empty()) return std::string();
     if (bytes.empty() || buffer_.size() > max_frame_bytes)
       return describe_damage("incomplete frame");
     buffer_ += bytes;

@@ -67,8 +67,9 @@ Task<Result<bool>> ClusterSnapshot::reacquire(const Manifest& manifest) {
   }
   renewal_.spawn(renew_holds());
   CO_ASSIGN_OR_RETURN(const std::string reason, co_await load_cut());
-  if (!reason.empty()) co_await release();
-  co_return reason.empty();
+  if (reason.empty()) co_return true;
+  co_await release();
+  co_return false;
 }
 
 Task<> ClusterSnapshot::report_backup(HybridTime time) {

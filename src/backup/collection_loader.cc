@@ -46,27 +46,24 @@ Task<Status> CollectionLoader::refresh_routing() {
 
 Task<Status> CollectionLoader::load_files(const CollectionBackup& backup, Load load) {
   std::vector<Task<Status>> loads;
+  auto& loaded_counts = *load.record.mutable_loaded_batch_counts();
+  loaded_counts.Resize(backup.files_size(), 0);
   // Neighbouring files hold one shard's ranges, so this order spreads the first loads over all.
   for (int first = 0; first < max_lane_count; ++first) {
     for (int index = first; index < backup.files_size(); index += max_lane_count)
-      loads.push_back(load_file(backup.files(index), load));
+      loads.push_back(load_file(backup.files(index), load, loaded_counts[index]));
   }
   return run_in_parallel(cluster_.runtime, std::move(loads));
 }
 
-Task<Status> CollectionLoader::load_file(const DocumentFile& file, Load load) {
+Task<Status> CollectionLoader::load_file(const DocumentFile& file, Load load,
+                                         std::uint64_t& loaded_batch_count) {
   Runtime& runtime = cluster_.runtime;
   Session session{
       fmt::format("restore-{:x}-{:x}", runtime.generate_random(), runtime.generate_random()),
       load.is_resumed};
-  auto& loaded_counts = *load.record.mutable_loaded_batch_counts();
-  std::uint64_t batch_count = 0;
-  const DocumentHandler handler = [&](std::vector<std::string> documents) -> Task<Status> {
-    CO_RETURN_IF_ERROR(load.guard.count_expired(documents));
-    if (++batch_count <= loaded_counts[file.name()]) co_return Status();
-    CO_RETURN_IF_ERROR(co_await insert_documents(session, std::move(documents)));
-    loaded_counts[file.name()] = batch_count;
-    co_return Status();
+  const DocumentHandler handler = [&](std::vector<std::string> documents) {
+    return load_batch(session, std::move(documents), load.guard, loaded_batch_count);
   };
   CHECK(file.size() == 0 || !file.batch_checksums().empty(), "{} has not been verified",
         file.name());
@@ -75,9 +72,17 @@ Task<Status> CollectionLoader::load_file(const DocumentFile& file, Load load) {
   co_return Status();
 }
 
-Task<Status> CollectionLoader::insert_documents(Session& session,
+Task<Status> CollectionLoader::load_batch(Session& session, std::vector<std::string> documents,
+                                          ExpiryGuard& guard, std::uint64_t& loaded_batch_count) {
+  CO_RETURN_IF_ERROR(guard.count_expired(documents));
+  if (std::cmp_less_equal(++session.transaction_number, loaded_batch_count)) co_return Status();
+  CO_RETURN_IF_ERROR(co_await insert_documents(session, std::move(documents)));
+  ++loaded_batch_count;
+  co_return Status();
+}
+
+Task<Status> CollectionLoader::insert_documents(const Session& session,
                                                 std::vector<std::string> documents) {
-  ++session.transaction_number;
   std::vector<messages::Statement> statements;
   for (std::size_t index = 0; index < documents.size(); ++index) {
     messages::Statement& statement = statements.emplace_back();

@@ -51,11 +51,14 @@ class CollectionLoader {
   struct Session {
     std::string id;
     bool ignores_duplicates = false;
+    // Counts the batches that were read.
     std::int64_t transaction_number = 0;
   };
 
-  Task<Status> load_file(const DocumentFile& file, Load load);
-  Task<Status> insert_documents(Session& session, std::vector<std::string> documents);
+  Task<Status> load_file(const DocumentFile& file, Load load, std::uint64_t& loaded_batch_count);
+  Task<Status> load_batch(Session& session, std::vector<std::string> documents, ExpiryGuard& guard,
+                          std::uint64_t& loaded_batch_count);
+  Task<Status> insert_documents(const Session& session, std::vector<std::string> documents);
   // Sends the leading statements that have one owner, and returns how many were executed.
   Task<Result<int>> send_statements(const Session& session,
                                     std::span<const messages::Statement> statements);

@@ -253,11 +253,12 @@ Task<Status> check_no_conflict(ClusterAccess cluster, const Manifest& manifest,
     summaries[summary.metadata().name()] = &summary;
   for (const CollectionBackup& backup : manifest.collections()) {
     const std::string& name = backup.metadata().name();
-    const auto recorded = record.collections().find(name);
-    const bool is_recorded = recorded != record.collections().end();
+    const auto recorded = record.collections().find(backup.metadata().incarnation());
+    const bool is_recorded =
+        recorded != record.collections().end() && recorded->second.name() == name;
     if (is_recorded && recorded->second.is_finished()) continue;
     if (!summaries.contains(name)) {
-      record.mutable_collections()->erase(name);
+      record.mutable_collections()->erase(backup.metadata().incarnation());
       continue;
     }
     const messages::CollectionSummary& existing = *summaries.at(name);
@@ -279,15 +280,21 @@ Result<document::ShardKeyPattern> parse_shard_key(const CollectionBackup& backup
   return document::ShardKeyPattern::parse(document::DocumentView(backup.metadata().shard_key()));
 }
 
+Task<Status> save_progress(Runtime& runtime, const std::string& path, const RestoreRecord& record) {
+  if (path.empty()) co_return Status();
+  co_return co_await save_record(runtime, path, record);
+}
+
 Task<Status> restore_collections(ClusterAccess cluster, const Manifest& manifest,
                                  const RestoreOptions& options, RestoreRecord& record,
                                  Progress& progress) {
-  const std::function<Task<Status>()> save = [&]() -> Task<Status> {
-    if (options.progress_path.empty()) co_return Status();
-    co_return co_await save_record(cluster.runtime, options.progress_path, record);
+  const std::function<Task<Status>()> save = [&] {
+    return save_progress(cluster.runtime, options.progress_path, record);
   };
   for (const CollectionBackup& backup : manifest.collections()) {
-    RestoreRecord::Collection& entry = (*record.mutable_collections())[backup.metadata().name()];
+    RestoreRecord::Collection& entry =
+        (*record.mutable_collections())[backup.metadata().incarnation()];
+    entry.set_name(backup.metadata().name());
     if (entry.is_finished()) continue;
     CO_ASSIGN_OR_RETURN(auto pattern, parse_shard_key(backup));
     CollectionRestore restore(cluster, backup, manifest.time(), std::move(pattern),

@@ -170,7 +170,7 @@ void register_archive_commands(CLI::App& app, int& exit_code) {
       ->type_name("DATABASE.NAME")
       ->needs(output);
   options.thread_count = std::clamp(std::thread::hardware_concurrency(), 1U, max_thread_count / 2);
-  roll.add_option("--threads", options.thread_count, "Each takes about 256 MiB of memory")
+  roll.add_option("--threads", options.thread_count, "How many shards or files to process at once")
       ->check(CLI::Range(1U, max_thread_count))
       ->capture_default_str();
 

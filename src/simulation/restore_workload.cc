@@ -136,7 +136,7 @@ Task<Status> RestoreWorkload::check_time(HybridTime time, std::string output_dir
                                            .output_directory = output_directory,
                                            .end_time = time,
                                            .thread_count = 4,
-                                           .partition_bytes = 64 * kibibyte};
+                                           .replay_bytes = 64 * kibibyte};
   CO_ASSIGN_OR_RETURN(const backup::Manifest manifest,
                       co_await backup::roll_forward(runtime_, *backup_, options));
   std::map<std::string, checker::CollectionState> restored;

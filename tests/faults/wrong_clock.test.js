@@ -1,6 +1,7 @@
 // One wrong wall clock, on a member, a router or the host of a tool.
 import assert from 'node:assert/strict';
 import { execFileSync } from 'node:child_process';
+import { statSync } from 'node:fs';
 import { readdir } from 'node:fs/promises';
 import path from 'node:path';
 import { test } from 'node:test';
@@ -167,6 +168,7 @@ test('a backup from a host with a wrong clock does not move cluster time', async
 async function readIdentifiers(directory) {
   const identifiers = new Set();
   for (const name of (await readdir(directory)).filter((name) => name.endsWith('.zst'))) {
+    if (statSync(path.join(directory, name)).size === 0) continue;
     const bytes = execFileSync('zstd', ['-dcf', path.join(directory, name)], {
       maxBuffer: 2 ** 30,
     });

@@ -8,8 +8,6 @@ namespace waybill::backup {
 namespace {
 
 constexpr std::size_t max_buffered_bytes = 256 * mebibyte;
-// With thousands of partitions, smaller writes would cost more than this memory.
-constexpr std::size_t min_block_bytes = 64 * kibibyte;
 
 }  // namespace
 

@@ -16,6 +16,9 @@ namespace waybill::backup {
 // partitions at once.
 class ChangePartitions {
  public:
+  // Each partition buffers at least this much, so that thousands of them still write large blocks.
+  static constexpr std::size_t min_block_bytes = 64 << 10;
+
   // `directory` exists.
   ChangePartitions(FileSystem& file_system, std::string directory, std::size_t partition_count)
       : file_system_(file_system), directory_(std::move(directory)), partitions_(partition_count) {}

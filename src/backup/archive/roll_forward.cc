@@ -1,5 +1,7 @@
 #include "backup/archive/roll_forward.h"
 
+#include <cmath>
+
 #include "backup/archive/archive_files.h"
 #include "backup/archive/catalog_replay.h"
 #include "backup/archive/change_partitions.h"
@@ -15,8 +17,6 @@ using messages::Change;
 
 // The memory that the replay of a document or a change takes beside its bytes.
 constexpr std::uint64_t replay_overhead_bytes = 400;
-// A smaller partition is not worth a thread and a file of its own.
-constexpr std::uint64_t min_partition_bytes = 16 * mebibyte;
 
 std::string get_config_directory(const std::string& archive, const Manifest& manifest) {
   return get_set_directory(archive, "config", manifest.config_set_id());
@@ -142,8 +142,11 @@ class RollForward : public std::enable_shared_from_this<RollForward> {
     for (const CatalogReplay::Shard& shard : catalog_.get_shards())
       tasks.push_back(measure_changes(shard, total_bytes));
     CO_RETURN_IF_ERROR(co_await run_in_parallel(runtime_, std::move(tasks), options_.thread_count));
-    co_return 1 + std::max(total_bytes / options_.partition_bytes,
-                           std::min(total_bytes / min_partition_bytes, options_.thread_count - 1));
+    // More partitions take less memory during the replay, and more for their buffers before it.
+    const std::uint64_t threaded_bytes = total_bytes * options_.thread_count;
+    const auto balanced_count =
+        static_cast<std::uint64_t>(std::sqrt(threaded_bytes / ChangePartitions::min_block_bytes));
+    co_return 1 + std::min(threaded_bytes / options_.replay_bytes, balanced_count);
   }
 
   Task<Status> measure_changes(const CatalogReplay::Shard& shard, std::uint64_t& total_bytes) {

@@ -40,8 +40,9 @@ struct RollForwardOptions {
   std::string collection;
   // How many shards, files or partitions are processed at once.
   std::size_t thread_count = 1;
-  // About this much memory holds the documents that one thread replays.
-  std::uint64_t partition_bytes = 128 << 20;
+  // About this much memory holds the documents that are replayed at once, unless the partitions'
+  // buffers would then take more.
+  std::uint64_t replay_bytes = 256 << 20;
 };
 
 // Writes the backup that would have been taken at options.end_time. Fails if the archive has a gap.
