@@ -18,7 +18,7 @@ test('the packaged binary runs the main job and accepts the units and example se
 
   const libraries = (await runProcess('objdump', ['-p', binary])).match(/(?<=NEEDED +)lib\w+/g);
   assert.deepEqual(libraries.sort(), ['libc', 'libm']);
-  assert.equal((await readdir(path.join(root, 'usr/lib/systemd/system'))).length, 6);
+  assert.equal((await readdir(path.join(root, 'usr/lib/systemd/system'))).length, 7);
 
   const cache = await readFile(path.join(path.dirname(waybillBinary), 'CMakeCache.txt'), 'utf8');
   const archives = cache.match(/(?<=^WAYBILL_ARCHIVE_(?!rapidcheck).*=).*/gm);
