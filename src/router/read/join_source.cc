@@ -38,8 +38,10 @@ struct JoinState {
     if (!results.empty()) return add_result();
     if (running_count + planned.size() < max_running_subquery_count) {
       ASSIGN_OR_RETURN(std::optional<query::Subquery> subquery, join->take_subquery());
-      if (subquery) planned.push_back(*std::move(subquery));
-      if (subquery) return true;
+      if (subquery) {
+        planned.push_back(*std::move(subquery));
+        return true;
+      }
     }
     needs_fetch = running_count + planned.size() > 0;
     if (!needs_fetch && !join->begin_next_round()) phase = Phase::emitting;
