@@ -83,6 +83,7 @@ class StageSequence {
 
   std::vector<Field> list_stages() const {
     std::vector<Field> stages;
+    stages.reserve(stages_.size());
     for (const Entry& entry : stages_) stages.push_back(entry.stage);
     return stages;
   }

@@ -115,7 +115,7 @@ Result<DocumentView> ForeignTable::add_result(std::size_t subquery_id, DocumentV
     std::vector<std::string_view>& list = lists_[list_id];
     if (!list.empty() && list.back().data() == row.data()) return;
     list.push_back(row);
-    byte_count += sizeof(row);
+    byte_count += sizeof(std::string_view);
   };
   if (const std::optional<std::size_t> list_id = requests_[subquery_id].list_id) {
     add_row(*list_id);
