@@ -25,12 +25,15 @@ class SimulatedNetwork::DetachedSocket final : public DetachedStream {
                  std::size_t end_index)
       : network_(network), connection_(std::move(connection)), end_index_(end_index) {}
   ~DetachedSocket() override {
-    if (connection_) network_.close_socket({connection_->id, end_index_}, true);
+    if (connection_ && is_open()) network_.close_socket({connection_->id, end_index_}, true);
   }
 
   std::unique_ptr<Stream> attach_to(Network& network) override;
 
  private:
+  // False once network_ has halted, after which it may no longer exist.
+  bool is_open() const { return connection_->ends[end_index_].receiver != nullptr; }
+
   SimulatedNetwork& network_;
   std::shared_ptr<Connection> connection_;
   std::size_t end_index_;
@@ -171,8 +174,8 @@ class SimulatedNetwork::SimulatedStream final : public Stream {
 std::unique_ptr<Stream> SimulatedNetwork::DetachedSocket::attach_to(Network& network) {
   auto& target = static_cast<SimulatedNetwork&>(network);
   const SocketId id = {connection_->id, end_index_};
-  // The socket is absent only if the process has halted.
-  if (auto entry = network_.sockets_.extract(id)) {
+  if (is_open()) {
+    auto entry = network_.sockets_.extract(id);
     for (std::size_t count = entry.mapped().segments.size(); count > 0; --count)
       target.post_dispatch(id);
     connection_->ends[end_index_].receiver = &target;
