@@ -10,6 +10,7 @@ The files describe the code at the time of the decision. [bugs/](bugs) has one w
 - [io_uring for sockets and the log](io_uring.md)
 - [Batching that spends the latency budget](pacing.md)
 - [Routers poll their replies](reply_polling.md)
+- [I/O threads for a member's routers](io_threads.md)
 - [How nodes that share CPUs take turns](shared_cpus.md)
 - [Scans, batches and large documents](large_messages.md)
 - [Congested links](congested_links.md)
