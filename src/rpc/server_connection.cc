@@ -236,6 +236,7 @@ Result<std::size_t> ServerConnection::handle_frames(std::string_view data) {
   dispatcher_.start_requests();
   const MonotonicTime now = get_recent_time();
   input_time_ = now;
+  if (group_.io_threads) group_.io_threads->record_input(stream_);
   const bool is_credit_due = now >= forced_credit_time_ && hello_ && !hello_->offering_peer &&
                              (offset < data.size() || assembler_.count_admitted_bytes() > 0);
   if (is_credit_due) forced_credit_time_ = now + forced_credit_interval;

@@ -79,7 +79,7 @@ ThreadCountController::Load IoThreadPool::measure_load() {
   for (const auto& thread : threads_) thread_time += thread->get_cpu_time();
   cpu_time_counter_.increment(thread_time / 1us - thread_time_ / 1us);
   return {now - std::exchange(measurement_time_, now), std::exchange(request_count_, 0),
-          loop_time - std::exchange(loop_time_, loop_time),
+          std::exchange(input_count_, 0), loop_time - std::exchange(loop_time_, loop_time),
           thread_time - std::exchange(thread_time_, thread_time)};
 }
 

@@ -24,6 +24,8 @@ class IoThreadPool {
     if (!stream.is_linked()) streams_.push_back(stream);
     if (request_count_++ == 0) request_arrived_.notify_all();
   }
+  // Call it after the requests of each read of a socket.
+  void record_input(const MovableStream& stream) { input_count_ += stream.is_linked() ? 1 : 0; }
 
   // Returns a thread in use that can take a job of a quantum at most, or null. A caller that gets
   // null does the work on the state loop, where admission control sees its cost.
@@ -52,6 +54,7 @@ class IoThreadPool {
   IntrusiveList<MovableStream> streams_;
   // Since the last measure_load.
   std::uint64_t request_count_ = 0;
+  std::uint64_t input_count_ = 0;
   // The totals at the last measure_load.
   MonotonicTime measurement_time_;
   Duration loop_time_{};

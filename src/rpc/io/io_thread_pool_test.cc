@@ -80,7 +80,7 @@ TEST_F(IoThreadPoolTest, MovesARoutersConnectionOnlyWhileTheLoopIsBusy) {
   start_server({.thread_count = 2});
   runtime.run_task(send_requests(router, 15'000, 500ms));
   EXPECT_EQ(world.get_probe_count("connection_moved_to_thread"), 0);
-  runtime.run_task(send_requests(router, 40'000, 500ms));
+  runtime.run_task(send_requests(router, 46'000, 500ms));
   EXPECT_EQ(count_moved_connections(), 1);
   world.run_for(2s);
   EXPECT_EQ(count_moved_connections(), 0);

@@ -8,6 +8,10 @@ namespace {
 // Below this many requests per second, a busy loop spends little of its time on sockets. A lone
 // client stays below it.
 constexpr double min_request_rate = 10'000;
+// From this many requests per read, as behind a few busy routers, threads take a tenth off the loop
+// at most. They are then used only if it has nearly no time left.
+constexpr std::uint64_t batched_request_count = 3;
+constexpr double batched_busy_share = 0.9;
 // Work returns to the loop below this share of the load that made it leave.
 constexpr double return_share = 0.75;
 // A thread's share of a CPU above which there are too few, and below which there are enough.
@@ -26,7 +30,9 @@ void ThreadCountController::observe_load(const Load& load) {
   const double rate = double(load.request_count) / seconds;
   const double loop_share = to_seconds(load.loop_time) / seconds;
   const double thread_share = to_seconds(load.thread_time) / seconds;
-  const bool is_busy = loop_share + thread_share >= busy_share_ && rate >= min_request_rate;
+  const bool is_batched = load.request_count >= batched_request_count * load.input_count;
+  const double busy_share = is_batched ? std::max(busy_share_, batched_busy_share) : busy_share_;
+  const bool is_busy = loop_share + thread_share >= busy_share && rate >= min_request_rate;
   if (count_ == 0) {
     busy_rate_ = busy_window_count_ == 0 ? rate : std::min(busy_rate_, rate);
     busy_window_count_ = is_busy ? busy_window_count_ + 1 : 0;

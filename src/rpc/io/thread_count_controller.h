@@ -16,6 +16,8 @@ class ThreadCountController {
   struct Load {
     Duration elapsed;
     std::uint64_t request_count;
+    // The reads of sockets that delivered them.
+    std::uint64_t input_count;
     // The state loop's CPU time, without its bulk and maintenance work, which only fills the rest.
     Duration loop_time;
     // The CPU time of all I/O threads together.

@@ -10,12 +10,14 @@ class ThreadCountControllerTest : public testing::Test {
   // Returns the count after `window_count` windows. The percentages are of one CPU.
   std::size_t run_windows(int window_count, int rate, int loop_percent, int thread_percent = 0) {
     for (int index = 0; index < window_count; ++index) {
-      controller.observe_load({100ms, rate / 10U, 1ms * loop_percent, 1ms * thread_percent});
+      controller.observe_load({100ms, rate / 10U, rate / 10U / requests_per_input,
+                               1ms * loop_percent, 1ms * thread_percent});
     }
     return controller.get_count();
   }
 
   ThreadCountController controller{4, 70};
+  unsigned requests_per_input = 1;
 };
 
 TEST_F(ThreadCountControllerTest, UsesNoThreadWhileTheLoopKeepsUp) {
@@ -23,6 +25,12 @@ TEST_F(ThreadCountControllerTest, UsesNoThreadWhileTheLoopKeepsUp) {
   // One burst, and then a lone client with expensive requests.
   EXPECT_EQ(run_windows(1, 30'000, 100), 0);
   EXPECT_EQ(run_windows(100, 2'000, 100), 0);
+}
+
+TEST_F(ThreadCountControllerTest, UsesThreadsForBatchedRequestsOnlyNearSaturation) {
+  requests_per_input = 5;
+  EXPECT_EQ(run_windows(100, 62'500, 80), 0);
+  EXPECT_EQ(run_windows(2, 75'000, 95), 4);
 }
 
 TEST_F(ThreadCountControllerTest, FollowsTheThreadsLoad) {
