@@ -36,9 +36,9 @@ const overloadedLateness = 10;
 // The default of a member with 8 CPUs. `cluster start` would divide the host among all nodes.
 const ioThreadCount = 4;
 
-// All three members share 8 CPUs.
+// All three members share 8 CPUs. Pings would saturate the other CPUs at about 70,000 operations/s.
 const oneShard = {
-  ...{ shards: 1, routers: 200, commandRate: 250_000, parts: memberParts },
+  ...{ shards: 1, routers: 200, parts: memberParts },
   ...{ routerCpus: '0-15', memberCpus: '16-23', generatorCpus: '24-31' },
 };
 
@@ -58,14 +58,17 @@ const shapes = {
     ...{ shards: 12, routers: 40, rates: [150_000], parts: ['Routers', ...memberParts] },
     ...{ routerCpus: '0-11', memberCpus: '12-25', generatorCpus: '26-31' },
   },
-  'one-shard': { ...oneShard, rates: [20, 30, 50, 75, 100, 125, 150].map((rate) => 1000 * rate) },
+  'one-shard': {
+    ...oneShard,
+    rates: [20, 30, 50, 75, 85, 100, 125, 150].map((rate) => 1000 * rate),
+  },
   'hot-key': {
     ...{ ...oneShard, rates: [25, 50, 75, 100, 150, 200].map((rate) => 1000 * rate) },
     traffic: { mix: 'read=100', 'hot-key-share': 1, 'max-key-share': 1 },
   },
   'dense-quarter': {
     ...{ shards: 3, routers: 6, rates: [93_750, 125_000, 156_250, 187_500] },
-    ...{ routerCpus: '0-7', memberCpus: '8-25', generatorCpus: '26-31' },
+    ...{ routerCpus: '0-7', memberCpus: '8-19', generatorCpus: '20-31' },
     parts: ['Routers', ...memberParts],
   },
 };
@@ -80,7 +83,7 @@ const flags = /** @type {const} */ ({
   mix: { type: 'string', default: 'main' },
   'rate-factor': { type: 'string', default: '1' },
   rates: { type: 'string' },
-  'no-pings': { type: 'boolean', default: false },
+  'command-rate': { type: 'string' },
   secure: { type: 'boolean', default: false },
   set: { type: 'string', multiple: true },
   variant: { type: 'string', multiple: true },
@@ -96,9 +99,10 @@ and runs the checked main job in an open loop while a range moves every 5 s. It 
 two slices add up to the cost at 60 shards and 200 routers. The last three shapes raise the rate until
 it overloads the cluster, and report the last rate that met the latency targets.
 
---rates replaces the shapes' rates, and --rate-factor multiplies them. --no-pings leaves routers with a
-low rate unpaced. --set NAME=VALUE changes a setting, and each --variant NAME=VALUE adds a run with that
-setting. The exit code is 1 if an answer was wrong.
+--rates replaces the shapes' rates, and --rate-factor multiplies them. Pings raise the commands per
+second to --command-rate, which paces routers from 1,000 each.
+--set NAME=VALUE changes a setting, and each --variant NAME=VALUE adds a run with that setting.
+The exit code is 1 if an answer was wrong.
 
 Defaults:`);
   for (const [name, flag] of Object.entries(flags)) {
@@ -134,7 +138,9 @@ function readCpuMsByPart(nodes) {
  */
 async function measureRate(startJob, nodes, shape, rate) {
   const [warmup, duration] = [Number(options.warmup), Number(options.duration)];
-  const pingRate = options['no-pings'] ? 0 : (shape.commandRate ?? 0) - rate;
+  const [firstCpu, lastCpu] = shape.generatorCpus.split('-').map(Number);
+  const generatorCpuCount = lastCpu - firstCpu + 1;
+  const pingRate = Number(options['command-rate'] ?? shape.commandRate ?? 0) - rate;
   const pings =
     pingRate > 0
       ? startJob({
@@ -146,7 +152,11 @@ async function measureRate(startJob, nodes, shape, rate) {
     await pings?.waitUntilRunning();
     const job = startJob({
       ...{ 'skip-load': true, warmup, duration, mix: options.mix, 'move-interval-ms': 5000 },
-      ...{ rate, connections: 4000, threads: rate > 75_000 ? 6 : 4 },
+      ...{
+        rate,
+        connections: 4000,
+        threads: Math.max(4, Math.min(generatorCpuCount, Math.ceil(rate / 18_750))),
+      },
       // A key gets the same share of its shard's load as with a share of 0.0005 at 60 shards.
       'max-key-share': 0.03 / shape.shards,
       ...shape.traffic,
