@@ -7,7 +7,7 @@ primary's 36 µs for a read. One loop served 20,000 operations/s within the late
 
 ## Method
 
-*The quiet guest* has 32 cores and runs `benchmarks/fan_out.js`: the shard's three members share 8 CPUs, and 200 paced routers 16. Each figure is one run
+*The quiet guest* has 32 cores and runs `benchmarks/fan_out.js`: the shard's three members share 8 CPUs, and 200 routers 16. They are paced unless stated. Each figure is one run
 of 5 or 6 s, so small differences mean nothing. *The busy host* compiled on all its cores meanwhile. Only its profiles' shares are used.
 
 ## What crosses between the threads
@@ -56,3 +56,42 @@ on the thread. So jobs move only while the loop is busy without its sockets, whe
 
 The job returns to the loop instead of writing its reply, because its work budget may send it to the compute pool, and because the loop accounts for the reply's
 size. A thread holds 64 jobs at most. Beyond that the loop does the work, so an overload still forms its queue where admission control measures it.
+
+## Results
+
+Quiet guest, with the shard's new point path. The threads' number was the controller's choice.
+
+| Load | Routers | Read / write p99, ms | State loop, µs | Threads, µs | Threads in use |
+|---|---|---|---|---|---|
+| Main job, 20,000/s | Paced | 8.1 / 14.7 | 26.0 | 0 | 0 |
+| 50,000/s | Paced | 7.4 / 12.8 | 13.4 | 13.6 | 2 |
+| 75,000/s | Paced | Read 176, and growing | 10.7 | 11.0 | 2 |
+| 50,000/s | Not paced | 3.0 / 4.0 | 13.0 | 31.3 | 4 |
+| 75,000/s | Not paced | 4.9 / 6.1 | 11.0 | 28.8 | 4 |
+| 100,000/s | Not paced | Serves 96,000 | 10.5 | 11.9 | 3 |
+| One key, 75,000 and 100,000 reads/s | Paced | 70 and 279 | | | |
+| One key, 150,000 reads/s | Not paced | 2.7 | 5.0 | 24.0 | 4 |
+
+- **The benchmark was the limit at first.** A router is paced only from 1,000 requests a second, so pings made up the difference. With them the routers and the generator were 83 to 88% busy.
+  The loop took the same 11 µs in the run that missed and in the run that did not, so I blame the pings, and the shapes now omit them. That leaves
+  75,000/s behind paced routers unproven.
+- **The state loop is the limit now,** at about 95,000 operations/s. A read takes 5 µs of it, so a write takes about 35, and its profile is flat. 150,000/s requires
+  writes of 13 µs. More threads gain nothing.
+- **A member's tick is shorter above its design load:** 40 requests, but at least half of the period. At 20,000/s without threads the read p99 fell from 11.1 to 8.1 ms. The new point path
+  lies between those two runs, so the gain is not the tick's alone.
+
+## Few routers
+
+I had assumed that a busy loop always gains from losing its sockets. Behind 6 routers a message holds five requests, and it does not:
+
+| 3 shards, 6 routers | All nodes without threads, µs | With threads, µs | Read p99 of each second without threads, ms | With threads |
+|---|---|---|---|---|
+| 156,250/s | 47.7 | 52.9 | 3, 4, 3, 3, 4 | 13, 33, 8, 8, 6 |
+| 187,500/s | 42.9 | 45.4 | 31, 11, 73, 64, 15 | 31, 5, 5, 5, 67 |
+
+The generator was up to 88% busy, so the latencies are doubtful. From three requests per read of a socket, threads now start only at 90% of a CPU.
+
+## Data races
+
+`scripts/check_races.sh cluster` found none in real processes under faults, with and without TLS, and it reports a counter that I made both threads increment. It first
+reported OpenSSL's own certificate cache, whose atomic operations are not instrumented. The build takes 54 minutes of CPU time, so CI runs only the threads' unit tests.
