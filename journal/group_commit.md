@@ -69,3 +69,15 @@ Commit `1d22352`, 3 shards and 2 routers on 12 cores, three alternating runs eac
 
 I expected 12% from doubling the interval. With deferral working it is about 5%, so the default stays within the 5 ms target.
 With 4 routers the default gave 153,000 to 166,000 operations/s instead of 114,000 to 125,000, at 45 to 48 µs.
+
+## Deferral on a paced primary
+
+A paced primary's batches are 12 ms apart, so an interval of 20 ms deferred only every second one. The deferred follower now gets every fourth.
+`group_commit_entries` no longer ends a paced batch either: its writers do not wait for each other, so an earlier batch gains no throughput. In
+`GroupCommitTest`, at 10,000 writes per second, the members synced 336 times a second with that limit, 243 times with the short deferral, and
+fewer than 223 with neither.
+
+The deferral alone was measured with two clusters side by side on a shared host, at 2,500 writes and 2,500 reads per second, three times. The followers' loops took 16.8 to 17.2 µs per
+operation against 17.6 to 18.1, and the write p99 was the same. That saves about 0.5 µs per operation at the design rate. I had expected twice
+that, but the log threads gained almost nothing, presumably because their time follows the bytes. The price is that a read from the deferred follower outside a
+causal session can be 48 ms behind instead of 24.

@@ -36,7 +36,7 @@ Instructions are from `valgrind --tool=callgrind` on `AllocationTest`, which als
 
 | | Before | After |
 |---|---|---|
-| Allocations of three members per read | 15 | 0, and a share of a quorum exchange |
+| Allocations of three members per read | 15 | 0.5, all of it per batch of 100 |
 | The same per update | 98 | 30 |
 | Instructions to describe a scan for the log and change streams | 9,900 | 3,100 |
 
@@ -45,7 +45,7 @@ allocations each.
 
 Two clusters ran side by side on a shared Xeon guest with a load average near 80, with both primaries' loops on one CPU, one router each
 and logs in memory. Cells are µs of the primary's loop per operation, with the kernel, as the median of three periods of 4 s. The
-periods of a run differed by at most 4%. The followers' loops changed by less than 6%, except for their own reads.
+periods of a run differed by at most 7%. The followers' loops changed by less than 6%, except for their own reads.
 
 | Load | Before | After |
 |---|---|---|
@@ -61,12 +61,15 @@ The first row is of the calls, steps and waits together; they were not measured 
 entries, with three fewer readings of the clock per write, then gained 2.5% at 12,500/s and 2.5% at 24,000/s. The other rows include them.
 
 On a quiet 32-core guest, one shard behind 200 routers with I/O threads took 12.7 µs of its state loop per operation at 50,000/s, against
-14.6 before, and 11.0 against 13.3 at 75,000/s. That is one run each, without the later prefetches. Both builds missed the latency targets at 75,000/s.
+14.6 before, and 11.0 against 13.3 at 75,000/s. That is one run each, without the later prefetches. Both builds missed the latency targets at 75,000/s,
+while pings kept the routers and the load generator 85% busy. Without the pings, the new build served 75,000/s with a read p99 of 4.9 ms and a write p99 of 6.1, at 11 µs.
+It did not serve 100,000/s. At the design rate, three runs gave 29.3 µs on the primary against 42.7 for release 0.2.0, which includes other
+changes, and 8.3 µs on the followers for both.
 
 ## What I got wrong
 
 - **I expected frames and allocations to be half of the user time. They were a fifth.** The rest is the cost of running cold. A loop that
-  sleeps between ticks retires about 0.35 instructions per cycle, and a follower spends 40 µs of user time on a heartbeat, about 0.5 µs in each
+  sleeps between ticks retires about 0.35 instructions per cycle (estimated; the guest has no counters), and a follower spends 40 µs of user time on a heartbeat, about 0.5 µs in each
   function that it passes. Removing a function saves its cache misses, but making one shorter saves almost nothing.
 - **Profiles taken one after the other were useless on this host.** The same binary differed by 40%, and one pair showed the new code as
   slower. Only the runs side by side resolved a few percent.

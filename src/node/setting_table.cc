@@ -71,9 +71,12 @@ std::vector<Setting> list_replication_settings(replication::Options& options) {
       {"group_commit_interval_ms", &options.group_commit_interval,
        "Least time between two log syncs under concurrent writes", 0, 1000},
       {"group_commit_entries", &options.group_commit_entries,
-       "Entries that start a log sync before group_commit_interval_ms has passed", 1},
+       "Entries that start a log sync before group_commit_interval_ms has passed, unless the "
+       "member is paced",
+       1},
       {"deferred_follower_interval_ms", &options.deferred_follower_interval,
-       "How often the follower that commits do not need gets entries under concurrent writes; 0 "
+       "How often the follower that commits do not need gets entries under concurrent writes, and "
+       "at most every fourth batch; 0 "
        "sends it every batch",
        0, 1000},
   };

@@ -5,10 +5,18 @@ namespace {
 
 constexpr int delayed_batches_per_overlap = 4;
 constexpr int undeferred_batches_per_suspension = 200;
+// The deferred follower gets at least this many batches at once.
+constexpr int min_deferred_batch_count = 4;
 // Each commit moves the typical latency by this fraction, so that no outlier can dominate it.
 constexpr int latency_step_divisor = 16;
 // Beyond this size, a larger batch saves nothing.
 constexpr std::uint64_t max_batch_bytes = 512 * kibibyte;
+
+// How often the deferred follower gets entries while batches are `batch_interval` apart.
+Duration get_deferral_interval(const Options& options, Duration batch_interval) {
+  if (options.deferred_follower_interval == Duration::zero()) return {};
+  return std::max(options.deferred_follower_interval, min_deferred_batch_count * batch_interval);
+}
 
 }  // namespace
 
@@ -44,8 +52,11 @@ void GroupCommit::release_to_deferred_follower() {
 }
 
 bool GroupCommit::is_batch_complete() const {
-  return is_urgent_ || remaining_delayed_batches_ == 0 ||
-         count_waiting_entries() >= context_.options.group_commit_entries ||
+  // The writers of a paced loop do not wait for each other, so an earlier batch gains no
+  // throughput.
+  const bool has_all_entries = count_waiting_entries() >= context_.options.group_commit_entries &&
+                               !context_.runtime.get_pacer().is_paced();
+  return is_urgent_ || remaining_delayed_batches_ == 0 || has_all_entries ||
          log_.get_cache().get_bytes_after(released_.index) >= max_batch_bytes;
 }
 
@@ -53,7 +64,8 @@ bool GroupCommit::should_defer() const {
   return !is_urgent_ && remaining_delayed_batches_ > 0 && remaining_undeferred_batches_ == 0 &&
          !is_late(watched_sync_, log_.get_durable_index()) &&
          !is_late(watched_commit_, core_.get_commit_index()) &&
-         released_.time < deferred_.time + context_.options.deferred_follower_interval &&
+         released_.time <
+             deferred_.time + get_deferral_interval(context_.options, get_interval()) &&
          log_.get_cache().get_bytes_after(deferred_.index) < max_batch_bytes;
 }
 
@@ -97,7 +109,7 @@ MonotonicTime GroupCommit::get_deferral_deadline() const {
   // Under continued writes, the next batch ends the deferral before this.
   const Options& options = context_.options;
   const MonotonicTime deadline =
-      std::max(deferred_.time + options.deferred_follower_interval, released_.time) +
+      std::max(deferred_.time + get_deferral_interval(options, get_interval()), released_.time) +
       get_interval();
   if (core_.get_commit_index() >= watched_commit_.index) return deadline;
   return std::min(deadline, get_late_time(watched_commit_));

@@ -5,7 +5,6 @@
 namespace waybill::replication::testing {
 namespace {
 
-// Starts a write every 200 us of simulated time.
 class GroupCommitTest : public ::testing::Test {
  protected:
   GroupCommitTest() : writes_(set_.get_client_runtime()) {
@@ -22,10 +21,10 @@ class GroupCommitTest : public ::testing::Test {
     max_latency_ = std::max<Duration>(max_latency_, set_.get_world().get_time() - start_time);
   }
 
-  void run_writes(int count) {
+  void run_writes(int count, Duration interval = 200us) {
     for (int index = 0; index < count; ++index) {
       writes_.spawn(measure_write());
-      set_.get_world().run_for(200us);
+      set_.get_world().run_for(interval);
     }
   }
 
@@ -67,8 +66,9 @@ TEST_F(GroupCommitTest, PacedPrimaryCommitsSeveralTicksTogether) {
   }
   run_writes(2500);
   const std::uint64_t initial_count = count_syncs();
-  run_writes(5000);
-  EXPECT_LT(count_syncs() - initial_count, 1s / pacer.get_commit_interval() * 3);
+  // A batch then has more than group_commit_entries.
+  run_writes(10'000, 100us);
+  EXPECT_LT(count_syncs() - initial_count, 1s / pacer.get_commit_interval() * 235 / 100);
   EXPECT_LT(max_latency_, 5 * pacer.get_period());
   EXPECT_TRUE(set_.check_commands().ok());
 }
