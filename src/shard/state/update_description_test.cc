@@ -68,6 +68,7 @@ TEST(UpdateDescriptionTest, CopiedRunsDoNotChangeTheDescription) {
           .append_int32("_id", 1)
           .append_int32("a", 1)
           .append_int32("a", 2)
+          .append_int32("a", 3)
           .append_fields(document::DocumentView(
               document::make_document("{'b': {'c': 1, 'd': 1}, 'e': 'text', 'f': [1], 'g': 1}")))
           .finish();
