@@ -38,7 +38,7 @@ Result<std::vector<std::string>> remove_expiry(routing::CollectionMetadata& meta
     ASSIGN_OR_RETURN(const auto index,
                      query::IndexSpecification::parse(DocumentView(definition.specification())));
     if (!index.expire_after_seconds) continue;
-    definition.set_specification(index.replace_expiry(std::nullopt));
+    definition.set_specification(index.replace_option("expireAfterSeconds", {}));
     const std::string command =
         document::Builder()
             .append_string("collMod", messages::get_collection_part(metadata.name()))

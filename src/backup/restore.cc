@@ -103,6 +103,7 @@ class CollectionRestore {
 
     progress.step = "indexing " + metadata_.name();
     CO_RETURN_IF_ERROR(co_await create_indexes());
+    CO_RETURN_IF_ERROR(co_await set_options());
     if (metadata_.is_sharded() && !backup_.is_balancing_disabled())
       CO_RETURN_IF_ERROR(co_await set_balancing(true));
     record.clear_loaded_batch_counts();
@@ -201,6 +202,14 @@ class CollectionRestore {
     }
     if (request.index_ids().empty()) co_return Status();
     co_return co_await run_command(cluster_, methods::drop_indexes, request);
+  }
+
+  Task<Status> set_options() {
+    if (metadata_.options().empty()) co_return Status();
+    messages::ModifyCollectionRequest request;
+    *request.mutable_collection() = loader_.make_reference();
+    request.set_options_change(metadata_.options());
+    co_return co_await run_command(cluster_, methods::modify_collection, request);
   }
 
   Task<Status> create_indexes() {

@@ -32,7 +32,7 @@ inline constexpr rpc::Method<CreateIndexesRequest, CollectionChangeReply> create
 inline constexpr rpc::Method<DropIndexesRequest, CollectionChangeReply> drop_indexes{316};
 inline constexpr rpc::Method<AbsentWriteRequest, AbsentWriteReply> record_absent_write{317};
 inline constexpr rpc::Method<ReadInheritedMarksRequest, ReadMarksReply> read_inherited_marks{370};
-inline constexpr rpc::Method<SetIndexExpiryRequest, CollectionChangeReply> set_index_expiry{318};
+inline constexpr rpc::Method<ModifyCollectionRequest, CollectionChangeReply> modify_collection{318};
 inline constexpr rpc::Method<RenameCollectionRequest, CollectionChangeReply> rename_collection{319};
 
 inline constexpr rpc::Method<SplitRangesRequest, CollectionChangeReply> split_ranges{320};

@@ -258,13 +258,12 @@ Result<IndexSpecification> IndexSpecification::parse(DocumentView specification,
   return index;
 }
 
-std::string IndexSpecification::replace_expiry(std::optional<std::int64_t> seconds) const {
+std::string IndexSpecification::replace_option(std::string_view option, ValueView value) const {
   document::Builder builder;
   for (const document::Field& field : DocumentView(document)) {
-    if (field.name != "expireAfterSeconds") builder.append_value(field.name, field.value);
+    if (field.name != option) builder.append_field(field);
   }
-  if (seconds) builder.append_integer("expireAfterSeconds", *seconds);
-  return builder.finish();
+  return builder.append_value(option, value).finish();
 }
 
 IndexSpecification make_id_index() { return make_shard_key_index(ShardKeyPattern()); }

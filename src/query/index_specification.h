@@ -42,8 +42,8 @@ struct IndexSpecification {
   std::string partial_filter;
   std::optional<std::int64_t> expire_after_seconds;
 
-  // Returns `document` with another expireAfterSeconds, or with none.
-  std::string replace_expiry(std::optional<std::int64_t> seconds) const;
+  // Returns `document` with `value` for `option`, which a missing value removes.
+  std::string replace_option(std::string_view option, ValueView value) const;
   DocumentView get_key_pattern() const { return DocumentView(document).get("key").as_document(); }
 };
 

@@ -103,6 +103,7 @@ void RoutingTable::rename(const CollectionMetadata& metadata, const RoutingDelta
 void RoutingTable::set_metadata(const CollectionMetadata& metadata) {
   metadata_ = metadata;
   metadata_.clear_indexes();
+  metadata_.clear_options();
   metadata_.clear_index_version();
 }
 

@@ -22,7 +22,7 @@ const std::string role_field = "role";
 constexpr std::array command_method_ids = {
     methods::create_collection.id, methods::shard_collection.id,  methods::drop_collection.id,
     methods::drop_database.id,     methods::rename_collection.id, methods::create_indexes.id,
-    methods::drop_indexes.id,      methods::set_index_expiry.id,  methods::change_user.id};
+    methods::drop_indexes.id,      methods::modify_collection.id, methods::change_user.id};
 
 std::string get_database(std::string_view name) {
   return std::string(messages::get_database_part(name));

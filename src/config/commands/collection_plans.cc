@@ -8,6 +8,7 @@
 #include "config/commands/index_plans.h"
 #include "config/commands/range_plans.h"
 #include "config/commands/rename_plans.h"
+#include "query/validation/collection_options.h"
 #include "routing/routing_delta.h"
 
 namespace waybill::config {
@@ -29,6 +30,7 @@ void omit_built_indexes(CatalogChange& change) {
     CollectionRecord& record = *dropped.mutable_record();
     auto& indexes = *record.mutable_metadata()->mutable_indexes();
     indexes.DeleteSubrange(0, indexes.size() - static_cast<int>(record.building_index_count()));
+    record.mutable_metadata()->clear_options();
     record.clear_rekeyed_metadata();
     record.clear_pending_metadata();
   }
@@ -152,15 +154,21 @@ void start_drop(const Catalog& catalog, const Collection& collection, CatalogCha
   edit_collection(collection, change).mutable_record()->set_state(CollectionRecord::DROPPING);
 }
 
-Plan plan_creation(const Catalog& catalog, const std::string& name, HybridTime now) {
+Plan plan_creation(const Catalog& catalog, const std::string& name, HybridTime now,
+                   std::string_view options) {
+  const document::DocumentView requested(options);
   if (const Collection* collection = catalog.find_collection(name)) {
     if (!collection->is_visible() || collection->record.state() == CollectionRecord::DROPPING) {
       RETURN_IF_ERROR(require_active(*collection));
     }
-    return CatalogChange();
+    const document::DocumentView current(collection->record.metadata().options());
+    if (options.empty() || query::are_options_equivalent(current, requested))
+      return CatalogChange();
+    return make_error(ErrorCode::namespace_exists, "{} exists with other options", name);
   }
   CollectionMetadata metadata;
   metadata.set_name(name);
+  if (!requested.empty()) metadata.set_options(std::string(options));
   metadata.set_shard_key(std::string(ShardKeyPattern().get_document().bytes()));
   return start_incarnation(catalog, std::move(metadata), {}, now);
 }

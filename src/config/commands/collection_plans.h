@@ -21,7 +21,9 @@ std::uint64_t allocate_incarnation(const Catalog& catalog, HybridTime now, Catal
 void start_drop(const Catalog& catalog, const Collection& collection, CatalogChange& change);
 
 // Goal: the collection exists, sharded or not.
-Plan plan_creation(const Catalog& catalog, const std::string& name, HybridTime now);
+// See CreateCollectionRequest for `options`.
+Plan plan_creation(const Catalog& catalog, const std::string& name, HybridTime now,
+                   std::string_view options = {});
 
 // Goal: the collection is sharded by the requested key. `operation_id` starts as zero and
 // identifies the re-keying that this request waits for.

@@ -57,7 +57,7 @@ CommandService::CommandService(const Context& context, rpc::Server& server,
   add_handler(server, methods::rename_collection, &CommandService::rename_collection);
   add_handler(server, methods::create_indexes, &CommandService::create_indexes);
   add_handler(server, methods::drop_indexes, &CommandService::drop_indexes);
-  add_handler(server, methods::set_index_expiry, &CommandService::set_index_expiry);
+  add_handler(server, methods::modify_collection, &CommandService::modify_collection);
   add_handler(server, methods::split_ranges, &CommandService::split_ranges);
   add_handler(server, methods::merge_ranges, &CommandService::merge_ranges);
   add_handler(server, methods::move_range, &CommandService::move_range);
@@ -199,9 +199,9 @@ Task<Result<messages::ConfigAcknowledgement>> CommandService::drop_database(
 CommandService::ChangeReply CommandService::create_collection(
     const messages::CreateCollectionRequest& request) {
   const auto planner = [this, &request] {
-    return add_origin(
-        plan_creation(catalog_, request.name(), context_.runtime.generate_hybrid_time()),
-        request.origin());
+    return add_origin(plan_creation(catalog_, request.name(),
+                                    context_.runtime.generate_hybrid_time(), request.options()),
+                      request.origin());
   };
   return change_collection(request.name(),
                            {.identity = request.identity(),
@@ -263,12 +263,19 @@ CommandService::ChangeReply CommandService::drop_indexes(
                                        });
 }
 
-CommandService::ChangeReply CommandService::set_index_expiry(
-    const messages::SetIndexExpiryRequest& request) {
-  co_return co_await change_referenced(request, CommandKind::operation,
-                                       [&](const Collection& collection) {
-                                         return plan_index_expiry(catalog_, collection, request);
-                                       });
+CommandService::ChangeReply CommandService::modify_collection(
+    const messages::ModifyCollectionRequest& request) {
+  // Routers check this too, but a restore does not.
+  if (!request.options_change().empty() &&
+      context_.log.get_replica().get_cluster_version() < ClusterVersion::release_0_3) {
+    CO_RETURN_IF_ERROR(context_.log.get_replica().check_primary());
+    co_return make_error(ErrorCode::illegal_operation,
+                         "a validator requires 'waybill cluster finalize-upgrade'");
+  }
+  co_return co_await change_referenced(
+      request, CommandKind::operation, [&](const Collection& collection) {
+        return plan_collection_change(catalog_, collection, request);
+      });
 }
 
 CommandService::ChangeReply CommandService::split_ranges(

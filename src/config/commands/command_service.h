@@ -52,7 +52,7 @@ class CommandService {
   ChangeReply rename_collection(const messages::RenameCollectionRequest& request);
   ChangeReply create_indexes(const messages::CreateIndexesRequest& request);
   ChangeReply drop_indexes(const messages::DropIndexesRequest& request);
-  ChangeReply set_index_expiry(const messages::SetIndexExpiryRequest& request);
+  ChangeReply modify_collection(const messages::ModifyCollectionRequest& request);
   ChangeReply split_ranges(const messages::SplitRangesRequest& request);
   ChangeReply merge_ranges(const messages::MergeRangesRequest& request);
   ChangeReply move_range(const messages::MoveRangeRequest& request);

@@ -8,6 +8,7 @@
 #include "document/builder.h"
 #include "messages/write_error.h"
 #include "query/index_specification.h"
+#include "query/validation/collection_options.h"
 
 namespace waybill::config {
 namespace {
@@ -109,6 +110,34 @@ CatalogChange start_index_change(const Catalog& catalog, const Collection& colle
   return change;
 }
 
+// Returns true if it changes the index's expiry.
+Result<bool> change_index(const messages::ModifyCollectionRequest& request,
+                          CollectionMetadata& metadata) {
+  const auto definition = std::ranges::find(*metadata.mutable_indexes(), request.index_id(),
+                                            &routing::IndexDefinition::id);
+  if (definition == metadata.mutable_indexes()->end()) {
+    return make_error(ErrorCode::index_not_found, "the index of {} was dropped", metadata.name());
+  }
+  ASSIGN_OR_RETURN(IndexSpecification index,
+                   IndexSpecification::parse(DocumentView(definition->specification())));
+  const auto replace_option = [&](std::string_view name, document::ValueView value) -> Status {
+    definition->set_specification(index.replace_option(name, value));
+    ASSIGN_OR_RETURN(index, IndexSpecification::parse(DocumentView(definition->specification())));
+    return {};
+  };
+  const bool changes_expiry =
+      !request.keeps_expiry() && index.expire_after_seconds != request.expire_after_seconds();
+  if (changes_expiry) {
+    RETURN_IF_ERROR(replace_option("expireAfterSeconds",
+                                   document::Value::make_integer(request.expire_after_seconds())));
+  }
+  if (request.has_is_hidden() && request.is_hidden() != index.is_hidden) {
+    RETURN_IF_ERROR(replace_option(
+        "hidden", request.is_hidden() ? document::Value::make_boolean(true) : document::Value()));
+  }
+  return changes_expiry;
+}
+
 }  // namespace
 
 Plan plan_index_creation(const Catalog& catalog, const Collection& collection,
@@ -172,23 +201,23 @@ Plan plan_index_removal(const Catalog& catalog, const Collection& collection,
   return start_index_change(catalog, collection, std::move(metadata), is_dropped);
 }
 
-Plan plan_index_expiry(const Catalog& catalog, const Collection& collection,
-                       const messages::SetIndexExpiryRequest& request) {
+Plan plan_collection_change(const Catalog& catalog, const Collection& collection,
+                            const messages::ModifyCollectionRequest& request) {
   RETURN_IF_ERROR(require_active(collection));
   CollectionMetadata metadata = collection.record.metadata();
-  const auto definition = std::ranges::find(*metadata.mutable_indexes(), request.index_id(),
-                                            &routing::IndexDefinition::id);
-  if (definition == metadata.mutable_indexes()->end()) {
-    return make_error(ErrorCode::index_not_found, "the index of {} was dropped", metadata.name());
+  bool changes_expiry = false;
+  if (request.index_id() != 0) {
+    ASSIGN_OR_RETURN(changes_expiry, change_index(request, metadata));
   }
-  ASSIGN_OR_RETURN(const auto index,
-                   IndexSpecification::parse(DocumentView(definition->specification())));
-  if (index.expire_after_seconds == request.expire_after_seconds()) return CatalogChange();
-  const std::string changed = index.replace_expiry(request.expire_after_seconds());
-  RETURN_IF_ERROR(IndexSpecification::parse(DocumentView(changed)));
-  definition->set_specification(changed);
-  return start_index_change(catalog, collection, std::move(metadata),
-                            [&](const auto& other) { return other.id() == request.index_id(); });
+  if (!request.options_change().empty()) {
+    metadata.set_options(query::apply_options_change(DocumentView(metadata.options()),
+                                                     DocumentView(request.options_change())));
+  }
+  if (metadata.SerializeAsString() == collection.record.metadata().SerializeAsString())
+    return CatalogChange();
+  return start_index_change(catalog, collection, std::move(metadata), [&](const auto& index) {
+    return changes_expiry && index.id() == request.index_id();
+  });
 }
 
 CatalogChange finish_index_change(const Collection& collection,
@@ -260,6 +289,7 @@ void resume_indexes(CollectionRecord& record) {
   const bool is_suspended = has_suspended_index(metadata);
   if (has_pending_metadata(record)) {
     *metadata.mutable_indexes() = record.pending_metadata().indexes();
+    metadata.set_options(record.pending_metadata().options());
   }
   record.set_state(is_suspended ? CollectionRecord::INDEXING : CollectionRecord::ACTIVE);
   record.clear_pending_metadata();

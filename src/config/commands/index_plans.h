@@ -24,9 +24,10 @@ Plan plan_index_creation(const Catalog& catalog, const Collection& collection,
 Plan plan_index_removal(const Catalog& catalog, const Collection& collection,
                         const messages::DropIndexesRequest& request);
 
-// Goal: the index has the requested expireAfterSeconds on every owner. It keeps its entries.
-Plan plan_index_expiry(const Catalog& catalog, const Collection& collection,
-                       const messages::SetIndexExpiryRequest& request);
+// Goal: every owner has the requested options of the collection and of one index, which keeps its
+// entries.
+Plan plan_collection_change(const Catalog& catalog, const Collection& collection,
+                            const messages::ModifyCollectionRequest& request);
 
 // Returns the change that ends a round of an index change. With `error`, it removes the indexes
 // being built. The collection remains in its state if the owners need another round.

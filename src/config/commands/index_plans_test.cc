@@ -100,17 +100,17 @@ TEST_F(IndexPlansTest, DroppedIndexIsListedUntilEveryOwnerHasSuspendedItsExpiry)
 
 TEST_F(IndexPlansTest, ShorterExpiryReachesOwnersOnlyOnceItIsListed) {
   create_index(ttl_index);
-  messages::SetIndexExpiryRequest request;
+  messages::ModifyCollectionRequest request;
   request.set_index_id(get_last_index_id());
   request.set_expire_after_seconds(5);
-  commit_plan(plan_index_expiry(catalog_, get_collection(), request));
+  commit_plan(plan_collection_change(catalog_, get_collection(), request));
   EXPECT_EQ(get_sent_expiries(), Expiries{});
   EXPECT_EQ(get_listed_expiries(), Expiries{60});
   finish_round();
   EXPECT_EQ(get_sent_expiries(), Expiries{5});
   EXPECT_EQ(get_listed_expiries(), Expiries{5});
   finish_round();
-  EXPECT_TRUE(is_goal_reached(plan_index_expiry(catalog_, get_collection(), request)));
+  EXPECT_TRUE(is_goal_reached(plan_collection_change(catalog_, get_collection(), request)));
 }
 
 TEST_F(IndexPlansTest, DropIsAbandonedAfterAnEarlierReleaseEndedItsFirstRound) {

@@ -28,6 +28,8 @@ messages::CollectionSummary shorten_summary(messages::CollectionSummary summary,
   // One collection's definitions can take megabytes, so those of many would not fit in a reply.
   if (request.name().empty()) {
     summary.clear_building_indexes();
+    if (!summary.metadata().options().empty())
+      summary.mutable_metadata()->set_options(std::string(document::DocumentView().bytes()));
     for (routing::IndexDefinition& index : *summary.mutable_metadata()->mutable_indexes()) {
       index.clear_name();
       index.clear_specification();

@@ -292,6 +292,7 @@ class RecoveryPlanner {
     full_map.set_to_version(version_);
     *full_map.mutable_metadata() = metadata;
     full_map.mutable_metadata()->clear_indexes();
+    full_map.mutable_metadata()->clear_options();
     std::vector<routing::RangeView> ranges;
     for (const Part& part : parts) {
       routing::ShardVersionRecord& shard = *full_map.add_shard_versions();

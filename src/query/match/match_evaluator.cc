@@ -6,6 +6,7 @@
 #include "document/path.h"
 #include "query/arithmetic.h"
 #include "query/match/match_node.h"
+#include "query/validation/json_schema.h"
 #include "query/work_budget.h"
 
 namespace waybill::query {
@@ -67,6 +68,14 @@ std::int64_t count_elements(DocumentView array) {
   return count;
 }
 
+Result<bool> match_whole_document(const MatchNode& node, DocumentView document) {
+  if (node.kind == MatchKind::expression)
+    return evaluate_condition(*node.operands->expression, document);
+  ASSIGN_OR_RETURN(const auto violation,
+                   find_schema_violation(*node.operands->schema, document.as_value()));
+  return !violation;
+}
+
 // These predicates apply to an array as a whole and not to each element.
 bool requires_array(MatchKind kind) {
   return kind == MatchKind::element_match_object || kind == MatchKind::element_match_value ||
@@ -101,10 +110,10 @@ bool MatchEvaluator::match_tree(const MatchNode& node, const auto& match_leaf) {
 
 bool MatchEvaluator::match_fields(const MatchNode& node, DocumentView document) {
   return match_tree(node, [&](const MatchNode& leaf) {
-    if (leaf.kind != MatchKind::expression) {
+    if (leaf.kind < MatchKind::expression) {
       return match_path(leaf, document.as_value(), leaf.path, std::nullopt);
     }
-    return !error_ && record_result(evaluate_condition(*leaf.operands->expression, document));
+    return !error_ && record_result(match_whole_document(leaf, document));
   });
 }
 

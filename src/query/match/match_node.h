@@ -37,7 +37,10 @@ enum class MatchKind : std::uint8_t {
   bits_any_clear,
   type,
   expression,
+  schema,
 };
+
+struct JsonSchema;
 
 // The operands that do not fit in a ValueView.
 struct MatchOperands {
@@ -49,6 +52,7 @@ struct MatchOperands {
   // BsonType values.
   std::vector<std::int64_t> integers;
   std::optional<Expression> expression;
+  std::shared_ptr<const JsonSchema> schema;
 };
 
 // A node of a parsed filter. It points into the BSON that it was parsed from. The default node is

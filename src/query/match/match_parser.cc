@@ -7,6 +7,7 @@
 #include "query/arithmetic.h"
 #include "query/match/match_node.h"
 #include "query/name_table.h"
+#include "query/validation/json_schema.h"
 #include "query/work_budget.h"
 
 namespace waybill::query {
@@ -30,9 +31,9 @@ constexpr auto bit_operators = make_name_table<MatchKind>({
     {"$bitsAnyClear", MatchKind::bits_any_clear},
 });
 
-constexpr auto unsupported_operators = std::to_array<std::string_view>(
-    {"$where", "$text", "$jsonSchema", "$sampleRate", "$near", "$nearSphere", "$geoNear",
-     "$geoWithin", "$within", "$geoIntersects"});
+constexpr auto unsupported_operators =
+    std::to_array<std::string_view>({"$where", "$text", "$sampleRate", "$near", "$nearSphere",
+                                     "$geoNear", "$geoWithin", "$within", "$geoIntersects"});
 
 template <typename... Arguments>
 Error make_bad_value(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
@@ -374,6 +375,11 @@ Result<MatchNode> parse_clause(const Field& field, ExpressionPolicy policy) {
     }
     return MatchNode{.kind = name == "$alwaysTrue" ? MatchKind::all_of : MatchKind::any_of};
   }
+  if (name == "$jsonSchema") {
+    ASSIGN_OR_RETURN(JsonSchema schema, parse_json_schema(value));
+    return make_leaf(MatchKind::schema, {},
+                     {.schema = std::make_shared<const JsonSchema>(std::move(schema))});
+  }
   if (name != "$expr") return refuse_operator(name);
   if (policy.skips_expressions) return MatchNode{.kind = MatchKind::expression};
   if (policy.context == nullptr) {
@@ -406,7 +412,7 @@ bool has_value_operators(DocumentView condition) {
   const std::string_view name = condition.get_first_field().name;
   return name.starts_with('$') && !document::is_reference_field(name) &&
          find_by_name(logical_operators, name) == nullptr && name != "$expr" && name != "$where" &&
-         name != "$comment" && !name.starts_with("$always");
+         name != "$comment" && name != "$jsonSchema" && !name.starts_with("$always");
 }
 
 Result<MatchNode> parse_condition(std::string_view path, ValueView condition) {

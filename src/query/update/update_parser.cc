@@ -46,9 +46,9 @@ Error make_conflict_error(std::string_view path, std::string_view name) {
 
 // Finds the one top-level field name that the predicates of an array filter use.
 Status find_identifier(const MatchNode& node, std::optional<std::string_view>& identifier) {
-  if (node.kind == MatchKind::expression) {
+  if (node.kind == MatchKind::expression || node.kind == MatchKind::schema) {
     return make_error(ErrorCode::query_feature_not_allowed,
-                      "$expr is not allowed in an array filter");
+                      "$expr and $jsonSchema are not allowed in an array filter");
   }
   if (node.kind == MatchKind::all_of || node.kind == MatchKind::any_of ||
       node.kind == MatchKind::none_of) {

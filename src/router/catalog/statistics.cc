@@ -1,5 +1,6 @@
 #include "router/catalog/statistics.h"
 
+#include "messages/collection_metadata.h"
 #include "query/index_specification.h"
 #include "router/auth/auth.h"
 #include "router/catalog/catalog_documents.h"
@@ -38,6 +39,9 @@ Task<std::optional<ShardSizes>> request_sizes(Context& context, Dispatcher& disp
     for (const auto& index_size : replies[index]->indexes()) {
       size.index_bytes[index_size.name()] = static_cast<std::int64_t>(index_size.entry_bytes());
     }
+    for (const auto& use : replies[index]->index_uses())
+      size.index_use_counts[use.name()] = static_cast<std::int64_t>(use.count());
+    size.index_use_start_ms = replies[index]->index_use_start_ms();
   }
   if (sizes.size() < owners.size()) co_return std::nullopt;
   co_return sizes;
@@ -51,6 +55,36 @@ std::string format_hosts(Services& services, ShardId shard) {
   for (const replication::Member& member : state->client->get_replica_set().members())
     hosts.append(hosts.empty() ? "" : ",").append(member.address());
   return hosts;
+}
+
+Task<Result<Documents>> run_index_statistics_stage(Context& context, ValueView options) {
+  if (!options.is_identical(DocumentView().as_value()))
+    co_return make_error(ErrorCode{28803}, "$indexStats requires an empty object");
+  CO_RETURN_IF_ERROR(co_await require_finalized_upgrade(context, "$indexStats"));
+  const std::string& name = context.request.collection_name;
+  CO_ASSIGN_OR_RETURN(const auto catalog, co_await list_collections(context, "", name));
+  if (catalog.collections().empty()) co_return Documents();
+  CO_ASSIGN_OR_RETURN(const auto indexes,
+                      messages::parse_indexes(catalog.collections(0).metadata()));
+  CO_ASSIGN_OR_RETURN(ShardSizes sizes,
+                      co_await measure_collection(context, name, /*includes_indexes=*/true));
+  Documents documents;
+  for (auto& [shard, size] : sizes) {
+    for (const query::IndexSpecification& index : indexes) {
+      documents.push_back(document::Builder()
+                              .append_string("name", index.name)
+                              .append_document("key", index.get_key_pattern())
+                              .append_string("host", format_hosts(context.services, shard))
+                              .begin_document("accesses")
+                              .append_int64("ops", size.index_use_counts[index.name])
+                              .append_date("since", size.index_use_start_ms)
+                              .end_nested()
+                              .append_string("shard", context.services.shards.get_shard_name(shard))
+                              .append_document("spec", DocumentView(index.document))
+                              .finish());
+    }
+  }
+  co_return documents;
 }
 
 Task<Result<Documents>> run_collection_statistics_stage(Context& context, DocumentView options) {
@@ -196,6 +230,8 @@ Task<Result<std::optional<Documents>>> run_source_stage(Context& context, Docume
   if (has_collection && field.name == "$collStats" && field.value.is_document()) {
     CO_ASSIGN_OR_RETURN(
         documents, co_await run_collection_statistics_stage(context, field.value.as_document()));
+  } else if (has_collection && field.name == "$indexStats") {
+    CO_ASSIGN_OR_RETURN(documents, co_await run_index_statistics_stage(context, field.value));
   } else if (!has_collection && field.name == "$shardedDataDistribution") {
     CO_ASSIGN_OR_RETURN(documents, co_await run_data_distribution_stage(context));
   }

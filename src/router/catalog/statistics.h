@@ -16,6 +16,9 @@ struct DataSize {
   std::int64_t bytes = 0;
   // By index name. Empty unless requested.
   std::map<std::string, std::int64_t> index_bytes;
+  // Like index_bytes, but of one shard only, and since this Unix time.
+  std::map<std::string, std::int64_t> index_use_counts;
+  std::int64_t index_use_start_ms = 0;
   // By how much `count` may be too high after a failover.
   std::int64_t max_excess_count = 0;
 
@@ -37,7 +40,7 @@ void append_storage_statistics(document::Builder& builder, const DataSize& size,
                                const routing::CollectionMetadata* metadata, std::int64_t scale);
 
 // Returns the documents of a leading pipeline stage that produces them ($collStats,
-// $shardedDataDistribution), or nullopt for any other stage.
+// $indexStats, $shardedDataDistribution), or nullopt for any other stage.
 Task<Result<std::optional<std::vector<std::string>>>> run_source_stage(Context& context,
                                                                        DocumentView stage,
                                                                        bool has_collection);

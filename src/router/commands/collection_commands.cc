@@ -6,6 +6,7 @@
 #include "query/index_specification.h"
 #include "router/auth/auth.h"
 #include "router/catalog/catalog_documents.h"
+#include "router/catalog/collection_options.h"
 #include "router/catalog/statistics.h"
 #include "router/commands/handlers.h"
 #include "router/dispatch/config_calls.h"
@@ -25,7 +26,7 @@ std::string describe_collection(const Services& services,
   builder.append_string("name", messages::get_collection_part(metadata.name()))
       .append_string("type", "collection");
   if (is_name_only) return builder.finish();
-  return builder.append_document("options", {})
+  return builder.append_document("options", DocumentView(metadata.options()))
       .begin_document("info")
       .append_boolean("readOnly", false)
       .append_binary("uuid", make_collection_uuid(services, metadata.incarnation()),
@@ -80,7 +81,7 @@ std::string describe_database(const Services& services, std::string_view name,
 Task<Status> run_create(Context& context) {
   Arguments& arguments = context.request.arguments;
   CO_RETURN_IF_ERROR(check_collection_is_writable(context.request.collection_name));
-  arguments.refuse_fields({"capped", "size", "max", "validator", "viewOn", "pipeline", "timeseries",
+  arguments.refuse_fields({"capped", "size", "max", "viewOn", "pipeline", "timeseries",
                            "clusteredIndex", "expireAfterSeconds", "changeStreamPreAndPostImages",
                            "encryptedFields", "storageEngine", "indexOptionDefaults"});
   arguments.refuse_collation();
@@ -90,9 +91,8 @@ Task<Status> run_create(Context& context) {
     if (Status status = fields.finish(); !status.ok()) arguments.record_error(status.error());
   }
   arguments.get_boolean_or_number("capped");
-  // There is no validator, and MongoDB ignores `flags` too.
-  arguments.get_choice("validationLevel", {"strict", "moderate", "off"});
-  arguments.get_choice("validationAction", {"error", "warn"});
+  std::string options = read_collection_options(arguments);
+  // MongoDB ignores it too.
   arguments.ignore_fields({"flags"});
   const DocumentView id_index = arguments.get_document("idIndex");
   const bool has_id_index = arguments.get_boolean_or_number("autoIndexId", true);
@@ -112,7 +112,15 @@ Task<Status> run_create(Context& context) {
       co_return make_error(ErrorCode::bad_value, "create.idIndex must have the key {{_id: 1}}");
     }
   }
-  CO_RETURN_IF_ERROR(co_await create_collection(context, context.request.collection_name));
+  CO_RETURN_IF_ERROR(co_await check_collection_options(context, options));
+  if (!DocumentView(options).get("validator").as_document().empty()) {
+    CO_RETURN_IF_ERROR(co_await require_finalized_upgrade(context, "a validator"));
+  } else if (context.services.shards.get_cluster_version() < ClusterVersion::release_0_3) {
+    // The other options have no effect without one.
+    options.clear();
+  }
+  CO_RETURN_IF_ERROR(
+      co_await create_collection(context, context.request.collection_name, std::move(options)));
   co_return {};
 }
 
@@ -157,9 +165,23 @@ Task<Status> run_list_collections(Context& context) {
   CO_ASSIGN_OR_RETURN(const CursorOptions options, read_cursor_options(request.arguments));
   CO_RETURN_IF_ERROR(request.arguments.finish());
   CO_ASSIGN_OR_RETURN(const auto catalog, co_await list_collections(context, request.database));
+  const ValueView selected_name = filter.get("name");
   std::vector<std::string> documents;
   for (const messages::CollectionSummary& collection : catalog.collections()) {
-    documents.push_back(describe_collection(context.services, collection.metadata(), is_name_only));
+    const std::string& name = collection.metadata().name();
+    if (selected_name.is_string() &&
+        selected_name.as_string() != messages::get_collection_part(name))
+      continue;
+    if (is_name_only || collection.metadata().options().empty()) {
+      documents.push_back(
+          describe_collection(context.services, collection.metadata(), is_name_only));
+      continue;
+    }
+    // The list of a database omits the options, which can be large.
+    CO_ASSIGN_OR_RETURN(const auto single,
+                        co_await list_collections(context, request.database, name));
+    for (const messages::CollectionSummary& summary : single.collections())
+      documents.push_back(describe_collection(context.services, summary.metadata(), false));
   }
   CO_ASSIGN_OR_RETURN(documents, co_await filter_documents(context, std::string(filter.bytes()),
                                                            std::move(documents)));
@@ -223,6 +245,26 @@ Task<Status> run_collection_statistics(Context& context) {
     reply.end_nested();
   }
   reply.end_nested();
+  co_return {};
+}
+
+Task<Status> run_data_size(Context& context) {
+  Request& request = context.request;
+  CO_ASSIGN_OR_RETURN(request.collection_name, parse_collection_name(request.target));
+  CO_RETURN_IF_ERROR(auth::authorize(context, security::Privilege::list,
+                                     messages::get_database_part(request.collection_name)));
+  request.arguments.refuse_fields({"keyPattern", "min", "max", "maxSize", "maxObjects"});
+  // The totals are exact and need no scan.
+  request.arguments.get_boolean_or_number("estimate");
+  CO_RETURN_IF_ERROR(request.arguments.finish());
+  CO_ASSIGN_OR_RETURN(
+      const ShardSizes sizes,
+      co_await measure_collection(context, request.collection_name, /*includes_indexes=*/false));
+  const DataSize total = sum_sizes(sizes);
+  const Duration duration = context.services.runtime.get_monotonic_time() - context.start_time;
+  context.reply.append_integer("size", total.bytes)
+      .append_integer("numObjects", total.count)
+      .append_integer("millis", to_milliseconds(duration));
   co_return {};
 }
 

@@ -54,6 +54,53 @@ Task<Status> run_get_log(Context& context) {
   co_return {};
 }
 
+Task<Status> run_is_router(Context& context) {
+  context.reply.append_int32("isdbgrid", 1)
+      .append_string("hostname", context.services.rpc_client.get_identity().member_name);
+  co_return context.request.arguments.finish();
+}
+
+Task<Status> run_host_info(Context& context) {
+  context.reply.begin_document("system")
+      .append_date("currentTime", context.services.get_unix_ms())
+      .append_string("hostname", context.services.rpc_client.get_identity().member_name)
+      .append_int32("cpuAddrSize", 8 * sizeof(void*))
+      .end_nested()
+      .begin_document("os")
+      .append_string("type", "Linux")
+      .end_nested()
+      .append_document("extra", {});
+  co_return context.request.arguments.finish();
+}
+
+// No setting changes these.
+Task<Status> run_get_default_concerns(Context& context) {
+  context.request.arguments.get_boolean("inMemory");
+  context.reply.begin_document("defaultReadConcern")
+      .append_string("level", "majority")
+      .end_nested()
+      .begin_document("defaultWriteConcern")
+      .append_string("w", "majority")
+      .append_int32("wtimeout", 0)
+      .end_nested()
+      .append_string("defaultWriteConcernSource", "implicit")
+      .append_string("defaultReadConcernSource", "implicit");
+  co_return context.request.arguments.finish();
+}
+
+// As on a mongos, the profiler is always off, and slow commands are logged.
+Task<Status> run_profile(Context& context) {
+  Request& request = context.request;
+  request.arguments.refuse_fields({"slowms", "sampleRate", "filter"});
+  CO_RETURN_IF_ERROR(request.arguments.finish());
+  const std::optional<std::int64_t> level = request.target.to_exact_int64();
+  if (level != 0 && level != -1) co_return make_unsupported_error("a profiling level other than 0");
+  context.reply.append_int32("was", 0)
+      .append_integer("slowms", to_milliseconds(context.services.options.slow_operation_threshold))
+      .append_double("sampleRate", 1);
+  co_return {};
+}
+
 Task<Status> run_server_status(Context& context) {
   Services& services = context.services;
   const Duration uptime = services.runtime.get_monotonic_time() - services.start_time;

@@ -48,6 +48,10 @@ Task<Status> run_kill_all_sessions(Context& context);
 Task<Status> run_list_commands(Context& context);
 Task<Status> run_get_parameter(Context& context);
 Task<Status> run_get_log(Context& context);
+Task<Status> run_is_router(Context& context);
+Task<Status> run_host_info(Context& context);
+Task<Status> run_get_default_concerns(Context& context);
+Task<Status> run_profile(Context& context);
 Task<Status> run_server_status(Context& context);
 Task<Status> run_cluster_status(Context& context);
 Task<Status> run_configure_fail_point(Context& context);
@@ -60,13 +64,16 @@ Task<Status> run_drop_database(Context& context);
 Task<Status> run_list_collections(Context& context);
 Task<Status> run_list_databases(Context& context);
 Task<Status> run_collection_statistics(Context& context);
+Task<Status> run_data_size(Context& context);
 Task<Status> run_database_statistics(Context& context);
 
 // index_commands.cc
 Task<Status> run_create_indexes(Context& context);
 Task<Status> run_drop_indexes(Context& context);
-Task<Status> run_modify_collection(Context& context);
 Task<Status> run_list_indexes(Context& context);
+
+// modify_command.cc
+Task<Status> run_modify_collection(Context& context);
 
 // range_commands.cc
 Task<Status> run_enable_sharding(Context& context);

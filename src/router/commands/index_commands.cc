@@ -1,10 +1,10 @@
 #include <algorithm>
 
-#include "document/compare.h"
 #include "document/json.h"
 #include "messages/collection_metadata.h"
 #include "router/catalog/catalog_documents.h"
 #include "router/commands/handlers.h"
+#include "router/commands/index_lookup.h"
 #include "router/dispatch/config_calls.h"
 #include "router/evaluation.h"
 #include "router/protocol/namespace_name.h"
@@ -17,19 +17,6 @@ namespace methods = messages::config_methods;
 using Specifications = std::vector<query::IndexSpecification>;
 
 constexpr ErrorCode shard_key_index_code{370};
-
-// A command that may answer from the list alone passes `waits_for_index_change`, so that it
-// confirms no change that some owner lacks. Fails with namespace_not_found.
-Task<Result<messages::CollectionSummary>> read_summary(Context& context,
-                                                       bool waits_for_index_change) {
-  messages::ListCollectionsRequest request;
-  request.set_name(context.request.collection_name);
-  request.set_waits_for_index_change(waits_for_index_change);
-  CO_ASSIGN_OR_RETURN(auto catalog,
-                      co_await call_config(context, methods::list_collections, request));
-  if (catalog.collections().empty()) co_return make_namespace_not_found_error(request.name());
-  co_return std::move(*catalog.mutable_collections(0));
-}
 
 // As read_summary, but waits only if a listed index is about to be dropped or changed.
 Task<Result<routing::CollectionMetadata>> read_lasting_metadata(Context& context) {
@@ -118,21 +105,6 @@ void request_id_order(const routing::CollectionMetadata& metadata, const Specifi
   definition.set_specification(query::get_id_order_index().document);
 }
 
-// Returns the one index that stands for the shard key and cannot be dropped, or null. Of several on
-// its fields, that is the one which is unique exactly if the shard key is.
-const query::IndexSpecification* find_shard_key_index(const routing::CollectionMetadata& metadata,
-                                                      const Specifications& indexes) {
-  const auto pattern = document::ShardKeyPattern::parse(DocumentView(metadata.shard_key()));
-  if (!metadata.is_sharded() || !pattern.ok()) return nullptr;
-  const std::vector<query::IndexField> fields = query::make_shard_key_index(*pattern).fields;
-  const query::IndexSpecification* found = nullptr;
-  for (const query::IndexSpecification& index : indexes) {
-    if (!index.partial_filter.empty() || index.is_sparse || index.fields != fields) continue;
-    if (found == nullptr || index.is_unique == metadata.is_shard_key_unique()) found = &index;
-  }
-  return found;
-}
-
 // Adds the index that `selector`, a name or a key pattern, selects to `request`.
 Status select_dropped_index(const routing::CollectionMetadata& metadata,
                             const Specifications& indexes, ValueView selector,
@@ -190,59 +162,6 @@ void require_built_indexes(const messages::CollectionSummary& summary,
   }
 }
 
-struct ExpiryChange {
-  // A name or a key pattern.
-  ValueView selector;
-  std::int64_t seconds = 0;
-};
-
-// Parses collMod's `index`.
-Result<ExpiryChange> parse_expiry_change(DocumentView index) {
-  for (const auto& [name, value] : index) {
-    if (name != "name" && name != "keyPattern" && name != "expireAfterSeconds") {
-      return make_unsupported_error(fmt::format("collMod.index.{}", name));
-    }
-  }
-  const ValueView name = index.get("name");
-  const ValueView pattern = index.get("keyPattern");
-  if (!(name.is_string() && pattern.is_missing()) &&
-      !(pattern.is_document() && name.is_missing())) {
-    return make_error(ErrorCode::invalid_options,
-                      "collMod.index needs either the string 'name' or the object 'keyPattern'");
-  }
-  const ValueView seconds = index.get("expireAfterSeconds");
-  if (!seconds.is_number() || document::is_nan(seconds) || seconds.to_int64() < 0 ||
-      !std::in_range<std::int32_t>(seconds.to_int64())) {
-    return make_error(ErrorCode::invalid_options,
-                      "collMod.index.expireAfterSeconds must be a number between 0 and 2147483647");
-  }
-  return ExpiryChange{name.is_string() ? name : pattern, seconds.to_int64()};
-}
-
-// Fills `request`, and returns the index as it is before the change.
-Result<query::IndexSpecification> select_expiring_index(const routing::CollectionMetadata& metadata,
-                                                        const ExpiryChange& change,
-                                                        messages::SetIndexExpiryRequest& request) {
-  ASSIGN_OR_RETURN(Specifications indexes, messages::parse_indexes(metadata));
-  ASSIGN_OR_RETURN(const auto position, query::find_index(change.selector, indexes));
-  if (!position) {
-    return make_error(ErrorCode::index_not_found, "cannot find index {} for ns {}",
-                      document::format_value(change.selector), metadata.name());
-  }
-  query::IndexSpecification& index = indexes[*position];
-  const auto definition =
-      std::ranges::find(metadata.indexes(), index.name, &routing::IndexDefinition::name);
-  if (definition == metadata.indexes().end() || index.fields.size() > 1) {
-    return make_error(ErrorCode::invalid_options,
-                      "index '{}' cannot expire documents: it needs one field other than _id",
-                      index.name);
-  }
-  *request.mutable_collection() = messages::make_reference(metadata);
-  request.set_index_id(definition->id());
-  request.set_expire_after_seconds(change.seconds);
-  return std::move(index);
-}
-
 }  // namespace
 
 Task<Status> run_create_indexes(Context& context) {
@@ -277,33 +196,6 @@ Task<Status> run_create_indexes(Context& context) {
         .append_integer("numIndexesAfter", count_before + new_count)
         .append_boolean("createdCollectionAutomatically", was_created);
     if (new_count == 0) context.reply.append_string("note", "all indexes already exist");
-    co_return {};
-  }
-}
-
-Task<Status> run_modify_collection(Context& context) {
-  Arguments& arguments = context.request.arguments;
-  arguments.refuse_fields({"validator", "validationLevel", "validationAction", "viewOn", "pipeline",
-                           "expireAfterSeconds", "timeseries", "cappedSize", "cappedMax",
-                           "changeStreamPreAndPostImages", "dryRun"});
-  const bool has_index = !arguments.get_value("index").is_nullish();
-  const DocumentView index_change = arguments.get_document("index");
-  CO_RETURN_IF_ERROR(arguments.finish());
-  while (true) {
-    CO_ASSIGN_OR_RETURN(const auto summary,
-                        co_await read_summary(context, /*waits_for_index_change=*/has_index));
-    if (!has_index) co_return {};
-    const routing::CollectionMetadata& metadata = summary.metadata();
-    CO_ASSIGN_OR_RETURN(const ExpiryChange change, parse_expiry_change(index_change));
-    messages::SetIndexExpiryRequest request;
-    CO_ASSIGN_OR_RETURN(const auto index, select_expiring_index(metadata, change, request));
-    const auto reply = co_await call_config(context, methods::set_index_expiry, request);
-    if (!reply.ok() && reply.error().code == ErrorCode::stale_routing) continue;
-    CO_RETURN_IF_ERROR(reply);
-    if (index.expire_after_seconds) {
-      context.reply.append_int64("expireAfterSeconds_old", *index.expire_after_seconds);
-    }
-    context.reply.append_int64("expireAfterSeconds_new", change.seconds);
     co_return {};
   }
 }

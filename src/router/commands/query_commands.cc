@@ -99,7 +99,9 @@ document::Field get_first_stage(DocumentView stages) {
 // $currentOp and $shardedDataDistribution check further privileges themselves.
 security::Privilege select_privilege(std::string_view first_stage_name, bool has_collection) {
   using security::Privilege;
-  if (has_collection) return first_stage_name == "$collStats" ? Privilege::list : Privilege::read;
+  const bool lists_statistics =
+      first_stage_name == "$collStats" || first_stage_name == "$indexStats";
+  if (has_collection) return lists_statistics ? Privilege::list : Privilege::read;
   return first_stage_name == "$currentOp" || first_stage_name == "$shardedDataDistribution"
              ? Privilege::authenticated
              : Privilege::read;

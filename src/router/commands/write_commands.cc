@@ -129,6 +129,7 @@ class WriteOperation final : public Operation {
         [[fallthrough]];
       case Stage::parsed:
         if (!command_.ok()) return std::move(command_).error();
+        RETURN_IF_ERROR(authorize_options(context_, *command_));
         pin_variables(context_, *command_, variables_);
         if (context_.transaction) {
           stage_ = Stage::executing_in_transaction;

@@ -20,14 +20,26 @@ Task<Result<CollectionView>> revalidate_collection(Context& context, std::string
   co_return context.services.patterns.make_view(std::move(table));
 }
 
-Task<Result<messages::CollectionChangeReply>> create_collection(Context& context,
-                                                                std::string name) {
+Task<Result<messages::CollectionChangeReply>> create_collection(Context& context, std::string name,
+                                                                std::string options) {
   messages::CreateCollectionRequest request;
+  request.set_options(std::move(options));
   request.set_name(name);
   Result<messages::CollectionChangeReply> reply =
       co_await call_config(context, methods::create_collection, request);
   if (reply.ok()) co_await observe_collection_change(context, std::move(name), *reply);
   co_return reply;
+}
+
+Task<Status> require_finalized_upgrade(Context& context, std::string_view feature) {
+  ShardDirectory& shards = context.services.shards;
+  if (shards.get_cluster_version() < ClusterVersion::release_0_3)
+    CO_RETURN_IF_ERROR(co_await shards.reload_shards(context.get_deadline()));
+  if (shards.get_cluster_version() >= ClusterVersion::release_0_3) co_return Status();
+  co_return make_error(ErrorCode::illegal_operation,
+                       "{} is available only after the upgrade; upgrade every node, and run "
+                       "'waybill cluster finalize-upgrade'",
+                       feature);
 }
 
 Task<> observe_collection_change(Context& context, std::string name,

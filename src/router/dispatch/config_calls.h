@@ -60,7 +60,12 @@ Task<Status> run_catalog_command(Context& context, Task<Status> (*handler)(Conte
 Task<Result<CollectionView>> revalidate_collection(Context& context, std::string name);
 
 // Creates the collection unless it exists.
-Task<Result<messages::CollectionChangeReply>> create_collection(Context& context, std::string name);
+// See CreateCollectionRequest for `options`.
+Task<Result<messages::CollectionChangeReply>> create_collection(Context& context, std::string name,
+                                                                std::string options = {});
+
+// Fails unless every node understands the formats of this release, which `feature` needs.
+Task<Status> require_finalized_upgrade(Context& context, std::string_view feature);
 
 // Brings this router's table of `name` up to a change that the config service has confirmed.
 Task<> observe_collection_change(Context& context, std::string name,

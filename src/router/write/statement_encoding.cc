@@ -96,6 +96,7 @@ void encode_statement(WriteCommand& command, std::size_t index, messages::Statem
   using messages::Statement;
   WriteStatement& statement = command.statements[index];
   message.set_index(index);
+  message.set_bypasses_validation(command.bypasses_validation);
   message.set_kind(statement.kind);
   if (statement.kind == messages::STATEMENT_KIND_UPDATE) {
     copy_document(statement, *message.mutable_document());
@@ -141,6 +142,7 @@ InsertEncoding encode_insert(WriteCommand& command, std::size_t index,
   const DocumentView original = command.statements[index].document;
   GeneratedValues& generated_values = *command.generated_values;
   message.set_index(index);
+  message.set_bypasses_validation(command.bypasses_validation);
   std::string& document = *message.mutable_document();
   bool is_changed = !document::has_leading_id(original);
   if (is_changed && command.statements[index].document_copy.empty()) {

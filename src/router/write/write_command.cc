@@ -1,6 +1,7 @@
 #include "router/write/write_command.h"
 
 #include "query/projection.h"
+#include "router/auth/auth.h"
 #include "router/read/query_plan.h"
 
 namespace waybill::router {
@@ -97,8 +98,7 @@ void read_shared_arguments(Arguments& arguments, WriteCommand& command) {
   if (!arguments.has_unread_field()) return;
   command.replaces_empty_timestamps = !arguments.get_boolean_or_number("bypassEmptyTsReplacement");
   command.let_variables = arguments.get_document("let");
-  // Collections have no validators.
-  arguments.get_boolean_or_number("bypassDocumentValidation");
+  command.bypasses_validation = arguments.get_boolean_or_number("bypassDocumentValidation");
 }
 
 Result<WriteCommand> parse_batch(Request& request, std::string_view field,
@@ -125,6 +125,11 @@ Status check_removal(const WriteStatement& statement, bool has_update, bool retu
 }
 
 }  // namespace
+
+Status authorize_options(const Context& context, const WriteCommand& command) {
+  if (!command.bypasses_validation) return {};
+  return auth::authorize(context, security::Privilege::db_admin, context.request.database);
+}
 
 Result<WriteCommand> parse_insert(Request& request) {
   return parse_batch(request, "documents", parse_insert_statement);

@@ -40,6 +40,7 @@ struct WriteCommand {
   bool is_ordered = true;
   // False (bypassEmptyTsReplacement) keeps a top-level Timestamp(0, 0) of a whole document.
   bool replaces_empty_timestamps = true;
+  bool bypasses_validation = false;
   DocumentView let_variables;
 
   // execute_write sets these.
@@ -55,6 +56,9 @@ Result<WriteCommand> parse_insert(Request& request);
 Result<WriteCommand> parse_update(Request& request);
 Result<WriteCommand> parse_delete(Request& request);
 Result<WriteCommand> parse_find_and_modify(Request& request);
+
+// Fails if `command` has an option that needs more than the privilege to write.
+Status authorize_options(const Context& context, const WriteCommand& command);
 
 inline constexpr std::size_t max_statement_count = 100'000;
 

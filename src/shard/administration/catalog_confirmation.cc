@@ -19,6 +19,7 @@ messages::ConfirmShardRequest make_request(const LogContext& context) {
   catalog.clear_dropped_incarnations();
   for (messages::ShardCatalog::Collection& collection : *catalog.mutable_collections()) {
     collection.mutable_metadata()->clear_indexes();
+    collection.mutable_metadata()->clear_options();
     collection.clear_deferred_metadata();
   }
   return request;

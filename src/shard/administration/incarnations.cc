@@ -39,6 +39,7 @@ Status stage_repair(WriteBatch& write_batch, const Collection& collection,
   RETURN_IF_ERROR(Schema::compile(metadata));
   if (!collection.owned.empty()) {
     *metadata.mutable_indexes() = record.metadata().indexes();
+    metadata.set_options(record.metadata().options());
     metadata.set_index_version(record.metadata().index_version());
     if (record.metadata().name() != metadata.name())
       add_former_name(record, record.metadata().name());

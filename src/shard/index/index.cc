@@ -1,6 +1,7 @@
 #include "shard/index/index.h"
 
 #include <algorithm>
+#include <atomic>
 
 #include "document/builder.h"
 #include "document/json.h"
@@ -20,6 +21,7 @@ struct Index::Program {
   // These point into `specification`.
   std::vector<std::string_view> paths;
   query::MatchNode partial_filter;
+  mutable std::atomic<std::uint64_t> use_count = 0;
 };
 
 namespace {
@@ -136,7 +138,7 @@ const ArrayComparison* compare_rows(const ArrayKeys& old_keys, const ArrayKeys& 
 
 Result<Index> Index::compile(std::uint64_t id, query::IndexSpecification specification,
                              const document::ShardKeyPattern& pattern) {
-  auto program = std::make_shared<Program>(Program{std::move(specification), pattern});
+  auto program = std::make_shared<Program>(std::move(specification), pattern);
   for (const query::IndexField& field : program->specification.fields) {
     program->paths.push_back(field.path);
   }
@@ -155,6 +157,10 @@ const query::IndexSpecification& Index::get_specification() const {
 }
 
 const query::MatchNode& Index::get_partial_filter() const { return program_->partial_filter; }
+
+std::uint64_t Index::get_use_count() const { return program_->use_count; }
+
+void Index::add_uses(std::uint64_t count) const { program_->use_count += count; }
 
 Result<std::vector<std::string>> Index::get_keys(DocumentView document) const {
   const query::IndexSpecification& specification = program_->specification;

@@ -51,6 +51,9 @@ class Index {
   const query::IndexSpecification& get_specification() const;
   // Matches everything unless the index is partial.
   const query::MatchNode& get_partial_filter() const;
+  // Of the queries and writes that have read the index in this process.
+  std::uint64_t get_use_count() const;
+  void add_uses(std::uint64_t count) const;
 
   // Returns the index keys of `document`, sorted and distinct; none if the index omits it. No key
   // of an index is a prefix of another. Fails on parallel arrays or an oversized key.

@@ -68,6 +68,13 @@ Result<IndexSet> IndexSet::compile(const routing::CollectionMetadata& metadata) 
   return set;
 }
 
+void IndexSet::inherit_use_counts(const IndexSet& earlier) const {
+  for (const Index& index : indexes_) {
+    const auto same = std::ranges::find(earlier.indexes_, index.get_id(), &Index::get_id);
+    if (same != earlier.indexes_.end()) index.add_uses(same->get_use_count());
+  }
+}
+
 Result<const Index*> IndexSet::resolve_hint(const PlanRequest& request) const {
   if (is_natural_hint(request.hint)) return nullptr;
   const auto selected = query::find_index(request.hint, specifications_);

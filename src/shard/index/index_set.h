@@ -28,6 +28,9 @@ class IndexSet {
   // Those that have entries, implicit ones included, in order of identifiers.
   std::span<const Index> get_indexes() const { return indexes_; }
 
+  // Continues the use counts of the same indexes in an earlier set.
+  void inherit_use_counts(const IndexSet& earlier) const;
+
   // Returns one or more plans, any of which answers the request. Several need an estimate of their
   // costs; the first is the best guess without one. A plan depends only on the request and on its
   // index, so that any shard can continue its scan.

@@ -96,7 +96,9 @@ Status Catalog::apply_collection(IncarnationId incarnation, std::string_view val
   const routing::CollectionMetadata& previous = collection.record.metadata();
   if (!collection.schema || previous.key_version() != record.metadata().key_version() ||
       previous.index_version() != record.metadata().index_version()) {
-    ASSIGN_OR_RETURN(collection.schema, Schema::compile(record.metadata()));
+    ASSIGN_OR_RETURN(std::shared_ptr<const Schema> schema, Schema::compile(record.metadata()));
+    if (collection.schema) schema->indexes.inherit_use_counts(collection.schema->indexes);
+    collection.schema = std::move(schema);
   }
   collection.lost = {};
   collection.lost.apply_edit({.inserted = decode_intervals(record.lost_ranges().intervals())});

@@ -1,5 +1,7 @@
 #include "shard/ownership/schema.h"
 
+#include "query/validation/collection_options.h"
+
 namespace waybill::shard {
 
 Result<std::shared_ptr<const Schema>> Schema::compile(const routing::CollectionMetadata& metadata) {
@@ -10,6 +12,7 @@ Result<std::shared_ptr<const Schema>> Schema::compile(const routing::CollectionM
   ASSIGN_OR_RETURN(schema->pattern,
                    document::ShardKeyPattern::parse(document::DocumentView(metadata.shard_key())));
   ASSIGN_OR_RETURN(schema->indexes, IndexSet::compile(metadata));
+  schema->validator = query::Validator::compile(document::DocumentView(metadata.options()));
   const std::string layout(1, schema->pattern == document::ShardKeyPattern() ? '\0' : '\1');
   schema->document_prefix = make_key(document_tag, schema->incarnation, layout);
   schema->indexes_prefix = make_key(index_tag, schema->incarnation, layout);

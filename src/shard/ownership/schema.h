@@ -9,6 +9,10 @@
 #include "shard/index/index_set.h"
 #include "shard/state/storage_keys.h"
 
+namespace waybill::query {
+class Validator;
+}  // namespace waybill::query
+
 namespace waybill::shard {
 
 // A collection's compiled metadata, and where its documents and index entries are stored.
@@ -37,6 +41,9 @@ struct Schema {
   std::uint64_t key_version = 0;
   document::ShardKeyPattern pattern;
   IndexSet indexes;
+  // Null if every document is valid. The router has compiled it, but this host may lack one of its
+  // time zones, for example. That error must fail writes, and not the member.
+  Result<std::shared_ptr<const query::Validator>> validator = nullptr;
   std::string document_prefix;
   // Common to the entries of all indexes.
   std::string indexes_prefix;

@@ -1,6 +1,7 @@
 #include "shard/read/document_cursor.h"
 
 #include <algorithm>
+#include <set>
 
 #include "messages/scan_changes.h"
 #include "query/key_selection.h"
@@ -124,6 +125,14 @@ void DocumentCursor::adopt_plan(std::size_t candidate_index, std::string explana
   if (candidate_index > 0) set_plan(std::move(alternatives_[candidate_index - 1]));
   plan_.explanation = std::move(explanation);
   alternatives_.clear();
+}
+
+void DocumentCursor::record_index_use() const {
+  std::set<const Index*> indexes;
+  for (const ScanPlan& branch : plan_.branches) indexes.insert(branch.index);
+  indexes.erase(nullptr);
+  for (const Index* index : indexes) index->add_uses(1);
+  if (plan_.index != nullptr) plan_.index->add_uses(1);
 }
 
 std::string DocumentCursor::get_index_names() const {

@@ -130,6 +130,8 @@ class DocumentCursor {
   // True if the last batch would have examined this document, had its state held it.
   Result<bool> is_in_last_batch(std::string_view key, std::string_view document) const;
 
+  // Call it once for each query, when its plan is final.
+  void record_index_use() const;
   std::uint64_t get_examined_document_count() const { return examined_document_count_; }
   // Adds this cursor's work to a ScanReply, WriteReply or LocateReply.
   template <typename Reply>

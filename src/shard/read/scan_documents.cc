@@ -155,6 +155,7 @@ struct Scan {
       }
     }
     cursor->add_profile(reply.message);
+    if (!request.has_position() && !request.explain()) cursor->record_index_use();
     if (!scan_plan.explanation.empty()) reply.message.set_plan(scan_plan.explanation);
     return reply;
   }

@@ -129,6 +129,7 @@ class Statistics {
   Condition checkpoint_requested_;
   // Completed in this term.
   std::uint64_t load_interval_count_ = 0;
+  const MonotonicTime start_time_ = context_.runtime.get_monotonic_time();
 };
 
 }  // namespace waybill::shard

@@ -121,6 +121,14 @@ Task<Result<messages::CollectionSizeReply>> Statistics::get_collection_size(
       index.set_name(name);
       index.set_entry_bytes(entry_bytes);
     }
+    for (const Index& index : schema->indexes.get_indexes()) {
+      messages::CollectionSizeReply::IndexUse& use = *reply.add_index_uses();
+      use.set_name(index.get_specification().name);
+      use.set_count(index.get_use_count());
+    }
+    const Duration uptime = context_.runtime.get_monotonic_time() - start_time_;
+    reply.set_index_use_start_ms(
+        to_milliseconds((context_.runtime.get_wall_time() - uptime).time_since_epoch()));
   }
   CO_RETURN_IF_ERROR(co_await authority.confirm());
   reply.set_document_count(statistics.document_count());

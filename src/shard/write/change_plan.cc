@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "document/json.h"
+#include "query/validation/collection_options.h"
+#include "runtime/runtime.h"
 #include "shard/index/array_comparison.h"
 #include "shard/index/index_entry.h"
 #include "shard/state/change_record.h"
@@ -234,11 +237,31 @@ class ChangePlanner {
   bool adds_entries_ = false;
 };
 
+Status validate_change(const Schema& schema, const DocumentChange& change, ChangePlan& plan) {
+  if (!schema.validator.ok()) return schema.validator.error();
+  const query::Validator* const validator = schema.validator->get();
+  if (validator == nullptr) return {};
+  const document::DocumentView document(*change.new_document);
+  Status status = validator->check_write(change.old_document.get(), document);
+  if (status.ok() || validator->refuses_writes()) return status;
+  plan.validation_warning =
+      fmt::format("collection={} _id={}: {}", schema.name,
+                  document::format_value(document.get("_id")), status.error().message);
+  return {};
+}
+
 }  // namespace
 
 Result<bool> plan_change(const Schema& schema, const DocumentChange& change,
                          const ChangeRules& rules, const PlanLimits& limits, ChangePlan& plan) {
+  if (rules.is_validated && change.new_document)
+    RETURN_IF_ERROR(validate_change(schema, change, plan));
   return ChangePlanner(schema, change, rules, limits, plan).make_plan();
+}
+
+void log_validation_warning(Runtime& runtime, const ChangePlan& plan) {
+  if (plan.validation_warning.empty()) return;
+  WAYBILL_LOG(runtime, warning, "invalid_document_written", "{}", plan.validation_warning);
 }
 
 }  // namespace waybill::shard

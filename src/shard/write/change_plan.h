@@ -15,6 +15,10 @@
 #include "shard/ownership/schema.h"
 #include "shard/state/log_entry.h"
 
+namespace waybill {
+class Runtime;
+}  // namespace waybill
+
 namespace waybill::shard {
 
 // A null value is an absent document.
@@ -42,6 +46,8 @@ struct ChangeRules {
   std::optional<MutationKind> put_kind = MutationKind::put;
   // If not empty, only the entries of these indexes change.
   std::vector<std::uint64_t> index_ids;
+  // The new document must satisfy the collection's validator. Only a client's statement sets it.
+  bool is_validated = false;
 };
 
 struct ChangePlan {
@@ -54,6 +60,8 @@ struct ChangePlan {
   absl::InlinedVector<Mutation, 1> mutations;
   // The added keys that no other document may have.
   std::vector<UniqueKeys> unique_keys;
+  // Not empty if the document is invalid, and validationAction is "warn".
+  std::string validation_warning;
 };
 
 // The sizes of Options, by value for a background job.
@@ -81,5 +89,8 @@ struct PlanLimits {
 // only if limits.is_on_loop.
 Result<bool> plan_change(const Schema& schema, const DocumentChange& change,
                          const ChangeRules& rules, const PlanLimits& limits, ChangePlan& plan);
+
+// Call it on the loop when the change is accepted.
+void log_validation_warning(Runtime& runtime, const ChangePlan& plan);
 
 }  // namespace waybill::shard

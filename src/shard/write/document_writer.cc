@@ -140,7 +140,9 @@ Status accept_write(WriteBatch& write_batch, const Collection& collection, const
   if (is_growing && input.rules.put_kind == MutationKind::put) {
     RETURN_IF_ERROR(write_batch.get_context().store.check_free_space());
   }
-  return check_unique_keys(write_batch, schema, collection.owned, change, write.plan);
+  RETURN_IF_ERROR(check_unique_keys(write_batch, schema, collection.owned, change, write.plan));
+  log_validation_warning(write_batch.get_context().runtime, write.plan);
+  return {};
 }
 
 void count_write(Statistics& statistics, const WriteInput& input, const PreparedWrite& write) {
@@ -366,8 +368,10 @@ Result<StatementResult> DocumentWriter::stage_statement(
       change.old_document && statement->get_statement().kind() == messages::STATEMENT_KIND_UPDATE &&
       write_batch.get_context().store.is_in_active_memtable(
           collection.schema->make_lookup_key(key));
-  return stage_write(state_, write_batch, collection,
-                     {collection.schema, std::move(change), std::move(statement)});
+  const bool is_validated = !statement->get_statement().bypasses_validation();
+  return stage_write(
+      state_, write_batch, collection,
+      {collection.schema, std::move(change), std::move(statement), {.is_validated = is_validated}});
 }
 
 Status DocumentWriter::stage_insert(WriteBatch& write_batch, const Collection& collection,

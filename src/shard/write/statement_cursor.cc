@@ -63,6 +63,7 @@ Task<Status> StatementCursor::plan_in_background() {
 }
 
 void StatementCursor::close() {
+  if (cursor_) cursor_->record_index_use();
   if (is_slow_ && cursor_) destroy_in_background(context_.runtime, *std::move(cursor_));
   cursor_.reset();
   unselected_cursor_.reset();

@@ -280,9 +280,10 @@ class StatementBatch {
       // The request keeps no copy, so a repeated step uses the document that the first one took.
       if (!statement.document().empty())
         inserted_document_ = take_value(*statement.mutable_document());
-      RETURN_IF_ERROR(context_.document_writer.stage_insert(write_batch_, collection, key,
-                                                            inserted_document_,
-                                                            {.is_restore = request_.is_restore()}));
+      RETURN_IF_ERROR(context_.document_writer.stage_insert(
+          write_batch_, collection, key, inserted_document_,
+          {.is_restore = request_.is_restore(),
+           .is_validated = !request_.is_restore() && !statement.bypasses_validation()}));
       result.set_count(1);
     } else if (statement.kind() == messages::STATEMENT_KIND_RECORD_VALUE) {
       result.set_document(statement.document());

@@ -120,7 +120,7 @@ TEST_F(CommandScenario, LateDuplicatesUndoNoLaterCommand) {
   check_duplicate(config_methods::drop_indexes, drop_index, {create_index});
   const char* change_expiry =
       "{'collMod': 'scans', 'index': {'name': 'at', 'expireAfterSeconds': %d}}";
-  check_duplicate(config_methods::set_index_expiry, fmt::sprintf(change_expiry, 5),
+  check_duplicate(config_methods::modify_collection, fmt::sprintf(change_expiry, 5),
                   {fmt::sprintf(change_expiry, 500)});
   check_duplicate(config_methods::change_user, create_user, {"{'dropUser': 'ann'}"});
   run_commands({format_rename("depot.scans", "standby.scans")});
