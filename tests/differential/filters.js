@@ -1,5 +1,6 @@
 // Filters, sorts and projections of find.
 import { generateSafeExpression } from './expressions.js';
+import { generateSchema } from './schemas.js';
 import {
   fieldNames,
   generateNumber,
@@ -123,6 +124,7 @@ function generateKeyFilter(random) {
 export function generateFilter(random) {
   if (random.drawChance(8)) return {};
   if (random.drawChance(5)) return { $expr: generateSafeExpression(random) };
+  if (random.drawChance(6)) return { $jsonSchema: generateSchema(random) };
   if (random.drawChance(10)) {
     // Branches that different indexes can bound.
     const generateBranch = () =>

@@ -70,7 +70,7 @@ const cases = [
   [findAndModify, `new upsert remove sort fields bypassDocumentValidation ${concerns}`],
   [createIndexes, `ignoreUnknownIndexOptions indexes.0.2dsphereIndexVersion ${concerns}`],
   [{ create: 'parcels' }, `collation capped validationLevel validationAction readConcern.level`],
-  [{ collMod: 'parcels' }, `index ${concerns}`],
+  [{ collMod: 'parcels' }, `index validator validationLevel validationAction ${concerns}`],
   [{ drop: 'absent' }, concerns],
   [{ listCollections: 1 }, `nameOnly authorizedCollections filter ${concerns}`],
   [{ listIndexes: 'parcels' }, `cursor.batchSize ${concerns}`],

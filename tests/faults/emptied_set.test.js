@@ -182,6 +182,7 @@ test('recover-config rebuilds the catalog with every write, and fences the forme
     .collection('scans')
     .insertMany(Array.from({ length: 100 }, () => ({})));
   await client.db('depots').collection('plain').createIndex({ code: 1 }, { unique: true });
+  await client.db('depots').command({ collMod: 'plain', validator: { isLost: { $ne: true } } });
   await assert.rejects(cluster.runCommand('recover-config', '--yes'), /only an empty one/);
   await shipments.countDocuments();
   await restartSet(cluster, 'config', (member) => saveData(member).then(() => removeData(member)));
@@ -214,6 +215,8 @@ test('recover-config rebuilds the catalog with every write, and fences the forme
   await assert.rejects(fresh.db('depots').collection('plain').insertMany([{}, {}]), {
     code: 11000,
   });
+  const invalid = { code: 'a', isLost: true };
+  await assert.rejects(fresh.db('depots').collection('plain').insertOne(invalid), { code: 121 });
   assert.equal((await fresh.db('tracking').command({ usersInfo: 'clerk' })).users.length, 1);
   await moveRange(fresh, namespace, ranges[1], 'shard0');
   await recovered.createIndex({ code: 1 });

@@ -97,7 +97,7 @@ test('collMod changes a TTL, and refuses what it cannot change', async () => {
   await assert.rejects(modify({ name: 'a_1_b_1', expireAfterSeconds: 1 }), { code: 72 });
   await assert.rejects(modify({ name: '_id_', expireAfterSeconds: 1 }), { code: 72 });
   await assert.rejects(modify({ name: 'time_1', expireAfterSeconds: -1 }), { code: 72 });
-  await assert.rejects(modify({ name: 'time_1', hidden: true }), /collMod.index.hidden/);
-  await assert.rejects(database.command({ collMod: 'scans', validator: { a: 1 } }), /validator/);
+  await assert.rejects(modify({ name: 'time_1', unique: true }), /collMod.index.unique/);
+  await assert.rejects(database.command({ collMod: 'scans', cappedMax: 1 }), /cappedMax/);
   await assert.rejects(database.command({ collMod: 'absent' }), { code: 26 });
 });

@@ -20,7 +20,7 @@ const openCommands = [
 ];
 const sessionCommands = [
   ...['getMore', 'killCursors', 'startSession', 'refreshSessions', 'endSessions', 'killSessions'],
-  ...['listCommands', 'listDatabases', 'renameCollection'],
+  ...['listCommands', 'listDatabases', 'renameCollection', 'isdbgrid', 'dataSize'],
 ];
 const listCommands = ['listCollections', 'listIndexes', 'collStats', 'dbStats'];
 const readCommands = ['find', 'aggregate', 'count', 'distinct', 'explain'];
@@ -168,6 +168,33 @@ test("a user cannot reach another database's data or names indirectly", async ()
       .command({ explain: { delete: 'parcels', deletes: [{ q: {}, limit: 0 }] } }),
     refusal,
   );
+});
+
+test('statistics do not give access to documents, and a writer cannot evade a validator', async () => {
+  const refusal = { code: unauthorized };
+  const connectWith = async (role) =>
+    (await connectAsNewUser(`validated-${role}`, [{ role, db: 'tracking' }])).db('tracking');
+  const [administrator, writer] = [await connectWith('dbAdmin'), await connectWith('readWrite')];
+  const readStatistics = (...stages) =>
+    administrator.collection('parcels').aggregate([{ $indexStats: {} }, ...stages]).toArray();
+  assert.equal((await readStatistics()).length, 1);
+  const graph = { startWith: 1, connectFromField: 'a', connectToField: '_id', as: 'all' };
+  for (const stage of [
+    { $unionWith: 'parcels' },
+    { $lookup: { from: 'parcels', pipeline: [], as: 'all' } },
+    { $lookup: { pipeline: [{ $documents: [] }, { $unionWith: 'parcels' }], as: 'all' } },
+    { $facet: { all: [{ $graphLookup: { from: 'parcels', ...graph } }] } },
+  ]) {
+    await assert.rejects(readStatistics(stage), refusal);
+  }
+  await assert.rejects(writer.command({ dataSize: 'billing.invoices' }), refusal);
+
+  await writer.createCollection('checked', { validator: { kg: { $gt: 0 } } });
+  const bypass = { insert: 'checked', documents: [{}], bypassDocumentValidation: true };
+  await assert.rejects(writer.command(bypass), refusal);
+  await assert.rejects(writer.command({ collMod: 'checked', validationLevel: 'off' }), refusal);
+  assert.equal((await root.db('tracking').command(bypass)).n, 1);
+  await administrator.command({ collMod: 'checked', validationLevel: 'off' });
 });
 
 test('a getMore that is waiting when its role is revoked returns no event', async () => {

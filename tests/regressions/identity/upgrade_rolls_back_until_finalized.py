@@ -100,6 +100,16 @@ def check_previous_release_refused(deployment):
     return "the previous release's router is ready" if is_ready(router) else None
 
 
+def list_validator_codes(deployment):
+    """The previous release would ignore a validator, so none may exist before the upgrade ends."""
+    database = deployment.connect().app
+    validator = {"count": {"$gte": 0}}
+    return [
+        database.command(name, collection, validator=validator, check=False).get("code")
+        for name, collection in (("create", "checked"), ("collMod", "counters"))
+    ]
+
+
 def case():
     with Deployment(1, 2, binary=PREVIOUS_BINARY, balancer_enabled=False) as deployment:
         client = deployment.connect()
@@ -117,7 +127,11 @@ def case():
             return violation
 
         restart_node(deployment.routers[0], WAYBILL)
+        if (codes := list_validator_codes(deployment)) != [20, 20]:
+            return f"before finalize-upgrade, validators got the codes {codes}"
         setting = tomllib.loads(deployment.run("finalize-upgrade").stdout)
+        if (codes := list_validator_codes(deployment)) != [None, None]:
+            return f"after finalize-upgrade, validators got the codes {codes}"
         if tomllib.loads(deployment.run("finalize-upgrade").stdout) != setting:
             return "a repeated finalize-upgrade printed another cluster_uuid"
         status = get_status(deployment)

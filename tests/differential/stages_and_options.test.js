@@ -1,0 +1,132 @@
+// Sequences of commands on validators and hidden indexes, and malformed stages and schemas, against
+// MongoDB.
+import assert from 'node:assert/strict';
+import { after, before, test } from 'node:test';
+import { inspect } from 'node:util';
+import { startCluster } from '../harness/cluster.js';
+import { describeDifference, formatValue } from './comparison.js';
+import { Connection } from './connection.js';
+import { startReference } from './reference.js';
+
+/** @type {import('../harness/cluster.js').TemporaryCluster} */
+let cluster;
+/** @type {Awaited<ReturnType<typeof startReference>>} */
+let reference;
+/** @type {Connection[]} Waybill's, then MongoDB's. */
+let connections = [];
+
+before(async () => {
+  cluster = await startCluster({ shards: 2, routers: 1, settings: { cache_bytes: '64MiB' } });
+  reference = await startReference();
+  await reference.client.connect();
+  connections = [cluster.basePort, reference.port].map((port) => new Connection(port, 'options'));
+});
+after(async () => {
+  await Promise.all(connections.map((connection) => connection.close()));
+  await Promise.all([cluster.destroy(), reference.stop()]);
+});
+
+/** @param {import('mongodb').Document[]} commands */
+async function compareCommands(commands) {
+  const differences = [];
+  for (const command of commands) {
+    const replies = await Promise.all(connections.map((connection) => connection.runCommand(command)));
+    for (const reply of replies) {
+      for (const document of reply.get('documents') ?? []) document.delete('info');
+      // describeDifference compares `value`.
+      if (command.collMod) reply.set('value', formatValue([reply.get('hidden_old') ?? '', reply.get('hidden_new') ?? '']));
+    }
+    const difference = describeDifference(replies[0], replies[1], { sortsFields: true });
+    if (difference) differences.push(`${inspect(command, { depth: 9, breakLength: Infinity })}\n${difference}`);
+  }
+  assert.equal(differences.join('\n'), '');
+}
+
+test('each level and action of a validator treats each kind of write as in MongoDB', async () => {
+  const validator = { $jsonSchema: { required: ['kg'] }, kg: { $gt: 0 } };
+  const update = (/** @type {object} */ statement, options = {}) => ({ update: 'parcels', updates: [statement], ...options });
+  const list = { listCollections: 1, filter: { name: 'parcels' } };
+  const bypass = { bypassDocumentValidation: true };
+  const writes = [
+    { delete: 'parcels', deletes: [{ q: {}, limit: 0 }] },
+    { insert: 'parcels', documents: [{ _id: 1, kg: 1 }, { _id: 2 }, { _id: 3, kg: 3 }], ordered: false },
+    { insert: 'parcels', documents: [{ _id: 4, kg: 0 }], ...bypass },
+    update({ q: { _id: 4 }, u: { $set: { kg: 0 } } }),
+    update({ q: { _id: 4 }, u: { $set: { note: 1 } } }),
+    update({ q: { _id: 1 }, u: { $unset: { kg: 1 } } }),
+    update({ q: { kg: 3 }, u: { $set: { kg: -3 } }, multi: true }),
+    update({ q: { _id: 5 }, u: { note: 1 }, upsert: true }),
+    { findAndModify: 'parcels', query: { _id: 3 }, update: [{ $set: { kg: 'a' } }] },
+    update({ q: { _id: 3 }, u: { kg: -1 } }, bypass),
+    { find: 'parcels', sort: { _id: 1 } },
+    list,
+  ];
+  await compareCommands([
+    { create: 'parcels', validator },
+    { create: 'parcels', validator },
+    { create: 'parcels' },
+    { create: 'parcels', validator, validationLevel: 'moderate' },
+    ...writes,
+    ...[
+      { validationLevel: 'moderate' },
+      { validationLevel: 'off' },
+      { validationLevel: 'strict', validationAction: 'warn' },
+      { validator: { $expr: { $gt: [{ $add: ['$kg', 1] }, 2] } }, validationAction: 'error' },
+      { validator: {} },
+    ].flatMap((options) => [{ collMod: 'parcels', ...options }, ...writes]),
+    ...[5, { $unknown: 1 }, { kg: { $size: -1 } }].flatMap((invalid) => [
+      { create: 'invalid', validator: invalid },
+      { collMod: 'parcels', validator: invalid },
+    ]),
+  ]);
+});
+
+test('an index is hidden and shown as in MongoDB', async () => {
+  const modify = (/** @type {object} */ index) => ({ collMod: 'scans', index });
+  const reads = [{ listIndexes: 'scans' }, { find: 'scans', hint: 'code' }];
+  await compareCommands([
+    { createIndexes: 'scans', indexes: [{ key: { code: 1 }, name: 'code', unique: true }] },
+    modify({ name: 'code', hidden: true }),
+    modify({ name: 'code', hidden: true }),
+    { insert: 'scans', documents: [{ _id: 1, code: 1 }, { _id: 2, code: 1 }] },
+    ...reads,
+    modify({ keyPattern: { code: 1 }, hidden: false }),
+    ...reads,
+    modify({ name: '_id_', hidden: true }),
+    modify({ name: 'absent', hidden: true }),
+    modify({ name: 'code', hidden: 'yes' }),
+    modify({ name: 'code' }),
+  ]);
+});
+
+test('a malformed schema gets the same error code', async () => {
+  const keywords = `type bsonType enum allOf anyOf oneOf not minimum exclusiveMinimum multipleOf minLength
+    pattern required properties patternProperties additionalProperties dependencies maxProperties items
+    additionalItems minItems uniqueItems title format $ref unknown`.split(/\s+/);
+  const values = [0, -1, 1.5, true, 'integer', 'int', '(', [], ['a', 'a'], [1], [{}], {}, { a: 1 }, { a: ['b'] }];
+  const schemas = keywords.flatMap((keyword) => values.map((value) => ({ [keyword]: value })));
+  await compareCommands(
+    [...schemas, 1, { type: 'object', bsonType: 'object' }].map(($jsonSchema) => ({ find: 'absent', filter: { $jsonSchema } })),
+  );
+});
+
+test('a malformed stage gets the same error code', async () => {
+  const stages = {
+    $lookup: { from: 'a', localField: 'a', foreignField: 'a', let: {}, pipeline: [], as: 'a' },
+    $graphLookup: {
+      ...{ from: 'a', startWith: '$a', connectFromField: 'a', connectToField: 'a', as: 'a' },
+      ...{ maxDepth: 1, depthField: 'd', restrictSearchWithMatch: {} },
+    },
+    $unionWith: { coll: 'a', pipeline: [] },
+    $facet: { a: [{ $limit: 1 }] },
+    $bucket: { groupBy: '$a', boundaries: [0, 1], default: 'other', output: { n: { $sum: 1 } } },
+    $bucketAuto: { groupBy: '$a', buckets: 2, output: { n: { $sum: 1 } } },
+  };
+  const values = [undefined, -1, 0.5, '', '$a', [], [1], [{ $facet: { a: [{ $limit: 1 }] } }]];
+  const variants = Object.entries(stages).flatMap(([name, fields]) => [
+    { [name]: 1 },
+    { [name]: { ...fields, unknown: 1 } },
+    ...Object.keys(fields).flatMap((field) => values.map((value) => ({ [name]: { ...fields, [field]: value } }))),
+  ]);
+  await compareCommands(variants.map((stage) => ({ aggregate: 'absent', pipeline: [stage], cursor: {} })));
+});
