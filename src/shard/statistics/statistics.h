@@ -29,7 +29,8 @@ class Statistics {
         ownership_check_(ownership_check),
         refresh_requested_(runtime),
         refreshed_(runtime),
-        checkpoint_requested_(runtime) {}
+        checkpoint_requested_(runtime),
+        start_time_(runtime.get_monotonic_time()) {}
 
   void record_operation(IncarnationId incarnation, std::string_view key);
   // For a change that the caller is staging.
@@ -129,7 +130,7 @@ class Statistics {
   Condition checkpoint_requested_;
   // Completed in this term.
   std::uint64_t load_interval_count_ = 0;
-  const MonotonicTime start_time_ = context_.runtime.get_monotonic_time();
+  const MonotonicTime start_time_;
 };
 
 }  // namespace waybill::shard
