@@ -33,7 +33,10 @@ test('the options survive sharding, a move, a failover, a rename and a restore',
   await parcels.createIndex({ time: 1 });
   await database.command({ collMod: 'parcels', index: { name: 'time_1', hidden: true } });
   // Copies of an invalid document are no client's writes.
-  await parcels.insertMany([0, 9].map((lane) => ({ lane, size: { kg: 0 } })), { bypassDocumentValidation: true });
+  await parcels.insertMany(
+    [0, 9].map((lane) => ({ lane, size: { kg: 0 } })),
+    { bypassDocumentValidation: true },
+  );
   const admin = client.db('admin');
   await admin.command({ shardCollection: parcels.namespace, key: { lane: 1 } });
   await admin.command({ split: parcels.namespace, middle: { lane: 5 } });
@@ -67,7 +70,12 @@ test('one collMod changes a TTL and the validator', async () => {
 
 test('a refusal names the field and the rule, and a time-dependent validator is refused', async () => {
   const parcels = await database.createCollection('described', { validator });
-  const details = { path: 'size.kg', operatorName: '$jsonSchema', keyword: 'minimum', specifiedAs: 1 };
+  const details = {
+    path: 'size.kg',
+    operatorName: '$jsonSchema',
+    keyword: 'minimum',
+    specifiedAs: 1,
+  };
   await assert.rejects(parcels.insertOne({ _id: 7, size: { kg: 0 } }), {
     message: /'size.kg' does not satisfy 'minimum': 1/,
     errInfo: { failingDocumentId: 7, details },
@@ -87,7 +95,11 @@ test('$indexStats counts the queries and writes of each index, also across a cha
   const statistics = await parcels.aggregate([{ $indexStats: {} }]).toArray();
   assert.deepEqual(
     statistics.map(({ name, accesses }) => [name, accesses.ops]),
-    [['_id_', 0], ['a_1', 2], ['b_1', 0]],
+    [
+      ['_id_', 0],
+      ['a_1', 2],
+      ['b_1', 0],
+    ],
   );
   assert.ok(statistics.every(({ accesses }) => Date.now() - accesses.since < 3_600_000));
   assert.equal((await database.command({ dataSize: parcels.namespace })).numObjects, 3);

@@ -4,7 +4,10 @@ import { fieldNames, generateNumber, generateValue, regexes } from './values.js'
 /** @typedef {import('./random.js').Random} Random */
 
 const bsonTypes = ['object', 'array', 'number', 'int', 'string', 'null', 'bool', 'decimal', 'date'];
-const countKeywords = ['Length', 'Items', 'Properties'].flatMap((name) => [`min${name}`, `max${name}`]);
+const countKeywords = ['Length', 'Items', 'Properties'].flatMap((name) => [
+  `min${name}`,
+  `max${name}`,
+]);
 
 /**
  * @param {Random} random
@@ -14,7 +17,8 @@ export function generateSchema(random, depth = 0) {
   const generateChild = () => generateSchema(random, depth + 1);
   const generateChildren = () => random.repeat(1, 3, generateChild);
   const drawNames = () => [...new Set(random.repeat(1, 2, () => random.choose(fieldNames)))];
-  const generateProperties = () => Object.fromEntries(drawNames().map((name) => [name, generateChild()]));
+  const generateProperties = () =>
+    Object.fromEntries(drawNames().map((name) => [name, generateChild()]));
   const generateAdditional = () => random.choose([true, false, generateChild()]);
   const leaves = [
     () => ({ bsonType: [...new Set(random.repeat(1, 4, () => random.choose(bsonTypes)))] }),
@@ -30,11 +34,22 @@ export function generateSchema(random, depth = 0) {
   ];
   const parents = [
     () => ({ properties: generateProperties() }),
-    () => ({ properties: { _id: {}, k: {}, ...generateProperties() }, additionalProperties: generateAdditional() }),
-    () => ({ patternProperties: { '^[ab]': generateChild() }, ...random.maybe(50, { additionalProperties: generateAdditional() }) }),
-    () => ({ dependencies: { [random.choose(fieldNames)]: random.choose([drawNames(), generateChild()]) } }),
+    () => ({
+      properties: { _id: {}, k: {}, ...generateProperties() },
+      additionalProperties: generateAdditional(),
+    }),
+    () => ({
+      patternProperties: { '^[ab]': generateChild() },
+      ...random.maybe(50, { additionalProperties: generateAdditional() }),
+    }),
+    () => ({
+      dependencies: { [random.choose(fieldNames)]: random.choose([drawNames(), generateChild()]) },
+    }),
     () => ({ items: generateChild() }),
-    () => ({ items: generateChildren(), ...random.maybe(50, { additionalItems: generateAdditional() }) }),
+    () => ({
+      items: generateChildren(),
+      ...random.maybe(50, { additionalItems: generateAdditional() }),
+    }),
     () => ({ [random.choose(['allOf', 'anyOf', 'oneOf'])]: generateChildren() }),
     () => ({ not: generateChild() }),
   ];

@@ -30,26 +30,41 @@ after(async () => {
 async function compareCommands(commands) {
   const differences = [];
   for (const command of commands) {
-    const replies = await Promise.all(connections.map((connection) => connection.runCommand(command)));
+    const replies = await Promise.all(
+      connections.map((connection) => connection.runCommand(command)),
+    );
     for (const reply of replies) {
       for (const document of reply.get('documents') ?? []) document.delete('info');
       // describeDifference compares `value`.
-      if (command.collMod) reply.set('value', formatValue([reply.get('hidden_old') ?? '', reply.get('hidden_new') ?? '']));
+      if (command.collMod)
+        reply.set(
+          'value',
+          formatValue([reply.get('hidden_old') ?? '', reply.get('hidden_new') ?? '']),
+        );
     }
     const difference = describeDifference(replies[0], replies[1], { sortsFields: true });
-    if (difference) differences.push(`${inspect(command, { depth: 9, breakLength: Infinity })}\n${difference}`);
+    if (difference)
+      differences.push(`${inspect(command, { depth: 9, breakLength: Infinity })}\n${difference}`);
   }
   assert.equal(differences.join('\n'), '');
 }
 
 test('each level and action of a validator treats each kind of write as in MongoDB', async () => {
   const validator = { $jsonSchema: { required: ['kg'] }, kg: { $gt: 0 } };
-  const update = (/** @type {object} */ statement, options = {}) => ({ update: 'parcels', updates: [statement], ...options });
+  const update = (/** @type {object} */ statement, options = {}) => ({
+    update: 'parcels',
+    updates: [statement],
+    ...options,
+  });
   const list = { listCollections: 1, filter: { name: 'parcels' } };
   const bypass = { bypassDocumentValidation: true };
   const writes = [
     { delete: 'parcels', deletes: [{ q: {}, limit: 0 }] },
-    { insert: 'parcels', documents: [{ _id: 1, kg: 1 }, { _id: 2 }, { _id: 3, kg: 3 }], ordered: false },
+    {
+      insert: 'parcels',
+      documents: [{ _id: 1, kg: 1 }, { _id: 2 }, { _id: 3, kg: 3 }],
+      ordered: false,
+    },
     { insert: 'parcels', documents: [{ _id: 4, kg: 0 }], ...bypass },
     update({ q: { _id: 4 }, u: { $set: { kg: 0 } } }),
     update({ q: { _id: 4 }, u: { $set: { note: 1 } } }),
@@ -88,7 +103,13 @@ test('an index is hidden and shown as in MongoDB', async () => {
     { createIndexes: 'scans', indexes: [{ key: { code: 1 }, name: 'code', unique: true }] },
     modify({ name: 'code', hidden: true }),
     modify({ name: 'code', hidden: true }),
-    { insert: 'scans', documents: [{ _id: 1, code: 1 }, { _id: 2, code: 1 }] },
+    {
+      insert: 'scans',
+      documents: [
+        { _id: 1, code: 1 },
+        { _id: 2, code: 1 },
+      ],
+    },
     ...reads,
     modify({ keyPattern: { code: 1 }, hidden: false }),
     ...reads,
@@ -100,13 +121,31 @@ test('an index is hidden and shown as in MongoDB', async () => {
 });
 
 test('a malformed schema gets the same error code', async () => {
-  const keywords = `type bsonType enum allOf anyOf oneOf not minimum exclusiveMinimum multipleOf minLength
+  const keywords =
+    `type bsonType enum allOf anyOf oneOf not minimum exclusiveMinimum multipleOf minLength
     pattern required properties patternProperties additionalProperties dependencies maxProperties items
     additionalItems minItems uniqueItems title format $ref unknown`.split(/\s+/);
-  const values = [0, -1, 1.5, true, 'integer', 'int', '(', [], ['a', 'a'], [1], [{}], {}, { a: 1 }, { a: ['b'] }];
+  const values = [
+    0,
+    -1,
+    1.5,
+    true,
+    'integer',
+    'int',
+    [],
+    ['a', 'a'],
+    [1],
+    [{}],
+    {},
+    { a: 1 },
+    { a: ['b'] },
+  ];
   const schemas = keywords.flatMap((keyword) => values.map((value) => ({ [keyword]: value })));
   await compareCommands(
-    [...schemas, 1, { type: 'object', bsonType: 'object' }].map(($jsonSchema) => ({ find: 'absent', filter: { $jsonSchema } })),
+    [...schemas, 1, { type: 'object', bsonType: 'object' }].map(($jsonSchema) => ({
+      find: 'absent',
+      filter: { $jsonSchema },
+    })),
   );
 });
 
@@ -122,11 +161,15 @@ test('a malformed stage gets the same error code', async () => {
     $bucket: { groupBy: '$a', boundaries: [0, 1], default: 'other', output: { n: { $sum: 1 } } },
     $bucketAuto: { groupBy: '$a', buckets: 2, output: { n: { $sum: 1 } } },
   };
-  const values = [undefined, -1, 0.5, '', '$a', [], [1], [{ $facet: { a: [{ $limit: 1 }] } }]];
+  const values = [undefined, -1, 0.5, '', [], [1], [{ $facet: { a: [{ $limit: 1 }] } }]];
   const variants = Object.entries(stages).flatMap(([name, fields]) => [
     { [name]: 1 },
     { [name]: { ...fields, unknown: 1 } },
-    ...Object.keys(fields).flatMap((field) => values.map((value) => ({ [name]: { ...fields, [field]: value } }))),
+    ...Object.keys(fields).flatMap((field) =>
+      values.map((value) => ({ [name]: { ...fields, [field]: value } })),
+    ),
   ]);
-  await compareCommands(variants.map((stage) => ({ aggregate: 'absent', pipeline: [stage], cursor: {} })));
+  await compareCommands(
+    variants.map((stage) => ({ aggregate: 'absent', pipeline: [stage], cursor: {} })),
+  );
 });

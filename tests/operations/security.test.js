@@ -176,7 +176,10 @@ test('statistics do not give access to documents, and a writer cannot evade a va
     (await connectAsNewUser(`validated-${role}`, [{ role, db: 'tracking' }])).db('tracking');
   const [administrator, writer] = [await connectWith('dbAdmin'), await connectWith('readWrite')];
   const readStatistics = (...stages) =>
-    administrator.collection('parcels').aggregate([{ $indexStats: {} }, ...stages]).toArray();
+    administrator
+      .collection('parcels')
+      .aggregate([{ $indexStats: {} }, ...stages])
+      .toArray();
   assert.equal((await readStatistics()).length, 1);
   const graph = { startWith: 1, connectFromField: 'a', connectToField: '_id', as: 'all' };
   for (const stage of [

@@ -41,8 +41,6 @@ Status check_facet(const Field& facet, const QueryContext& context, int depth) {
   if (name.empty()) return make_error(ErrorCode{15998}, "the name of a facet may not be empty");
   RETURN_IF_ERROR(validate_field_path(name));
   if (!value.is_array()) return make_error(ErrorCode{40170}, "$facet.{} must be an array", name);
-  if (value.as_document().empty())
-    return make_error(ErrorCode::bad_value, "the pipeline of $facet.{} is empty", name);
   for (const auto& [index, stage] : value.as_document()) {
     if (!stage.is_document())
       return make_error(ErrorCode{40171}, "the stages of $facet.{} must be objects", name);

@@ -217,7 +217,8 @@ Result<NestedPipeline> parse_lookup_pipeline(ValueView operand) {
     }
   }
   const auto has_argument = [&](std::string_view name) {
-    return !arguments.get(name).is_missing();
+    const ValueView value = arguments.get(name);
+    return value.is_string() ? name == "from" || !value.as_string().empty() : !value.is_missing();
   };
   RETURN_IF_ERROR(check_collection("$lookup", pipeline, has_argument("from")));
   if (!has_argument("as")) return make_error(ErrorCode::failed_to_parse, "$lookup requires 'as'");

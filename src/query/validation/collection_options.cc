@@ -128,10 +128,7 @@ std::string apply_options_change(DocumentView options, DocumentView change) {
     result.append_value("validator", validator);
   for (const auto& [name, current] : {std::pair("validationLevel", get_level(options)),
                                       std::pair("validationAction", get_action(options))}) {
-    if (!new_validator.is_missing() || !options.get(name).is_missing() ||
-        !change.get(name).is_missing()) {
-      result.append_string(name, get_choice(change, name, current));
-    }
+    result.append_string(name, get_choice(change, name, current));
   }
   return result.finish();
 }
