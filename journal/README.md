@@ -63,6 +63,9 @@ The files describe the code at the time of the decision. [bugs/](bugs) has one w
 - [Writes that exceed a quantum or a log entry](large_writes.md)
 - [Keeping large documents and index builds within the memory bound](memory_bound.md)
 - [Planning index scans without a multikey flag](secondary_indexes.md)
+- [Choosing a query's plan by trials](query_planner.md)
+- [Joins in the router, and sorts that exceed memory](joins_and_spilling.md)
+- [Validators as part of a collection's metadata](validators.md)
 - [Requests by a shard key other than `_id`](shard_key_lookups.md)
 - [Transactions: schemas and the commit protocol, not built yet](transactions.md)
 - [Bounding the work of one query](query_work_limits.md)

@@ -19,7 +19,7 @@ A marker is an ordinary index entry, so it is written, deleted, migrated and reb
 tight and loose bounds with the same index and direction. Each batch seeks once for a marker in its own snapshot and
 picks between them. The cost is that seek, and that one array loosens every field of a compound index.
 
-The planner uses no statistics for the same reason: every shard must choose alike. `IndexScanTest` compares scans with
+The first planner used fixed rules, so that every shard chose alike; [query_planner.md](query_planner.md) replaced them. `IndexScanTest` compares scans with
 filtering every document, over eleven index shapes.
 
 ## Index builds

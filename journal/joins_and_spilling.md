@@ -1,0 +1,31 @@
+# Joins in the router, and sorts that exceed memory
+
+## Where a join runs
+
+| Option | Assessment |
+|---|---|
+| On the shards, which query each other | Shards would need routing tables, retries and users' privileges, which only routers have. Not built. |
+| In the router, one query for each input document | One round trip for each document. Not built. |
+| **In the router, one query for a batch of input documents** | Chosen. |
+
+`query/join` has no I/O. A join takes input documents, states the queries that it needs, and takes their results. The router runs those as
+ordinary scans, so they follow moves and failovers like any other. The foreign documents all pass through one router, even if both collections have the same shard key.
+
+At 100,000 shipments on a busy host, a `$lookup` by key for one day's shipments took 10.8 ms of server CPU against MongoDB's 61. A `$lookup` with a pipeline
+cannot be batched in general, so equal combinations of variables share one query and 16 run at a time: 61 ms against 267.
+
+The differential test disproved two guesses about `$graphLookup`. MongoDB follows null only to documents that have the field, unlike `$lookup`. It
+also follows a regular expression to the strings that match it, which is now a documented difference.
+
+## One sorter
+
+Sorts, groups and `$bucketAuto` share `ExternalSorter`. A group that exceeds its memory writes its partial states, in the form that shards already
+send, as records keyed by the group. The merge then combines neighboring records, so no accumulator has code for spilling.
+
+| Where the runs go | Assessment |
+|---|---|
+| A temporary collection | It would be replicated three times, logged and backed up. Not built. |
+| The shards' disks | Runs would compete with the data for the space that the full-disk handling protects. Not built. |
+| **Files without names on the router** | Chosen. A crash leaves nothing to clean up, and one quota covers all queries. |
+
+A sort of all 100,000 shipments used half of MongoDB's CPU time, but 977 ms of wall time against 404 on the busy host: one router sorts what MongoDB's shards sort in parallel.

@@ -1,0 +1,52 @@
+# Choosing a query's plan by trials
+
+## Problem
+
+Release 0.2.0 ranked plans by fixed rules: more equalities first, then a range, then the older index. Of 67 common query shapes on
+a million shipments, 26 cost at least ten times MongoDB's CPU time, and nothing reported it. `{service, phone}` took 1,581 ms against 2.5,
+because the index on `service`, with three values, was older than the one on `phone`. The usual keyset page took 1,256 ms against 2.1.
+
+## Options
+
+| Option | Assessment |
+|---|---|
+| Better fixed rules | No rule can know that `service` has three values and `phone` a million. Kept only as the first guess. |
+| Histograms for each index | They must be refreshed, and are wrong after a move or an import. They say nothing about two correlated fields, or about how soon an ordered scan reaches its limit. Not built. |
+| The storage engine's size estimate for a key range | It has the granularity of a block, and omits the entries that are only in memory, which are the ones that queries by time select. Not built. |
+| Race whole plans and cache the winner for the query's shape, as MongoDB does | The cached plan is wrong for the next customer with a thousand times the rows, and a race fetches documents for every loser. Not built. |
+| **Count index entries for each query, cheapest candidate first** | Chosen. |
+
+A count reads no documents, and a step in an index costs about a sixteenth of a fetch. The trial with the least cost so far always
+continues, so each loser costs about as much as the winner's count. Nothing is stored, so nothing can be stale.
+
+A count cannot tell when an ordered scan reaches its limit, so such a candidate also gets a sample that evaluates the filter. If every
+candidate exceeds 16,384 entries, the cost for each match in a sample of 256 decides: all plans find the same matches.
+
+## Constraints
+
+- A scan continues on another member or shard by its index and position. So the plan is chosen once, in the first batch, and the continuation names it.
+- A member of release 0.2.0 cannot continue a merge of several ranges. Merges are therefore offered only at the new cluster version.
+- For the same reason, the bounds that an index uses while it has arrays did not change. They decide which of a document's entries
+  returns it, so two releases must agree on them within one scan. Only the bounds without arrays use escaped characters of a regular expression's prefix.
+
+## Results
+
+`benchmarks/query_shapes.js` at 100,000 shipments, one run on a host with a load average near 80, server CPU ms:
+
+| Shape | Waybill | MongoDB 7.0 |
+|---|---|---|
+| `{service, phone}` | 0.83 | 2.34 |
+| `service` and ten minutes | 0.92 | 1.66 |
+| Keyset page | 1.27 | 2.49 |
+| Five depots and a service, newest 20 | 1.51 | 2.28 |
+| `$expr` on the shard key | 0.28 | 1.04 |
+| `service`, newest 20 | 2.70 | 2.32 |
+| A depot's newest 20 | 8.26 | 5.88 |
+| `distinct` of 40 values | 3.54 | 2.13 |
+| `$in` of 10,000 barcodes | 340 | 182 |
+
+The median ratio of the 42 shapes was 0.55. A winning sample's documents are read again by the scan, which explains the two rows with a limit
+that are slower than MongoDB. The long `$in` has not been profiled.
+
+The same run showed two costs that no choice of plan removes. A phone prefix such as `/^\+4479/` had no bounds, because the prefix ended at the
+first backslash (116 ms against 1.8). An `$or` of 500 pairs tested each fetched document against the branches one by one (565 ms against 108).
