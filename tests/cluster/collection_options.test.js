@@ -10,7 +10,8 @@ const validator = { $jsonSchema: { properties: { size: { properties: { kg: { min
 let cluster, client, database;
 
 before(async () => {
-  cluster = await startCluster({ shards: 2, routers: 1, settings: { cache_bytes: '64MiB' } });
+  const settings = { cache_bytes: '64MiB', enable_test_commands: true };
+  cluster = await startCluster({ shards: 2, routers: 1, settings });
   client = await cluster.connect();
   await client.db('admin').command({ balancerStop: 1 });
   database = client.db('options');
@@ -57,6 +58,31 @@ test('the options survive sharding, a move, a failover, a rename and a restore',
   await assertOptionsHold('renamed', 2);
   await database.dropCollection('renamed');
   await database.collection('renamed').insertOne({ size: { kg: 0 } });
+});
+
+test('the writes of a transaction are validated, and its joins see them', async () => {
+  const pallets = await database.createCollection('pallets', { validator });
+  await pallets.insertOne({ _id: 1 });
+  const runTransaction = (callback) =>
+    client.withSession((session) => session.withTransaction(() => callback({ session })));
+  const invalid = { size: { kg: 0 } };
+  for (const write of [
+    (options) => pallets.insertOne({ ...invalid }, options),
+    (options) => pallets.updateMany({}, { $set: invalid }, options),
+  ]) {
+    await assert.rejects(runTransaction(write), { code: 121 });
+  }
+  await runTransaction(async (options) => {
+    await pallets.insertOne(
+      { _id: 2, parent: 1, ...invalid },
+      { ...options, bypassDocumentValidation: true },
+    );
+    const $lookup = { from: 'pallets', localField: '_id', foreignField: 'parent', as: 'children' };
+    const countChildren = async (readOptions) =>
+      (await pallets.aggregate([{ $lookup }, { $unwind: '$children' }], readOptions).toArray())
+        .length;
+    assert.deepEqual([await countChildren(options), await countChildren({})], [1, 0]);
+  });
 });
 
 test('one collMod changes a TTL and the validator', async () => {

@@ -44,6 +44,7 @@ struct WriteInput {
   storage::Value inserted_document;
   HybridTime timestamp{};
   std::int64_t date_ms = 0;
+  bool is_validated = true;
 };
 
 Result<PlannedWrite> plan_write(const WriteInput& input, PlanLimits limits) {
@@ -65,9 +66,9 @@ Result<PlannedWrite> plan_write(const WriteInput& input, PlanLimits limits) {
   if (!write.is_change()) return write;
   limits.is_on_loop = false;
   limits.slice_documents = std::numeric_limits<std::size_t>::max();
-  RETURN_IF_ERROR(plan_change(*input.schema,
-                              {write.key, write.old_document, write.effect.new_document},
-                              {.put_kind = std::nullopt}, limits, write.plan));
+  RETURN_IF_ERROR(plan_change(
+      *input.schema, {write.key, write.old_document, write.effect.new_document},
+      {.put_kind = std::nullopt, .is_validated = input.is_validated}, limits, write.plan));
   return write;
 }
 
@@ -158,7 +159,8 @@ Task<Result<messages::TransactionWriteReply>> StatementWriter::execute() {
 WriteInput StatementWriter::make_input(int index) {
   const bool is_matched = !request_.matched_keys().empty();
   Statement& statement = *write_->mutable_statements(is_matched ? 0 : index);
-  WriteInput input{.key = is_matched ? request_.matched_keys(index) : statement.key()};
+  WriteInput input{.key = is_matched ? request_.matched_keys(index) : statement.key(),
+                   .is_validated = !statement.bypasses_validation()};
   if (statement.kind() == messages::STATEMENT_KIND_INSERT) {
     input.inserted_document = storage::make_value(std::move(*statement.mutable_document()));
     return input;
@@ -218,6 +220,7 @@ Task<Status> StatementWriter::apply_write(PlannedWrite& write) {
   CO_RETURN_IF_ERROR(co_await lock_document(write));
   CO_RETURN_IF_ERROR(co_await lock_unique_keys(write));
   CO_RETURN_IF_ERROR(reader_.check_current());
+  log_validation_warning(context_.runtime, write.plan);
   co_return context_.transactions.add_write(
       get_transaction(),
       {schema.make_document_key(write.key), write.old_document, new_document,
