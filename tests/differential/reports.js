@@ -27,6 +27,11 @@ export function generatePlannedFind(random) {
   const beyond = direction > 0 ? '$gt' : '$lt';
   const comparison = random.choose(['$eq', '$eq', '$gt', '$gte', '$lt', '$lte']);
   const operands = [`$${first}`, random.choose([{ $literal: value }, '$$value'])];
+  const branchPath = random.choose([first, generatePath(random, 10)]);
+  const generateBranch = () => ({
+    [branchPath]: { $eq: generateScalar(random) ?? 1 },
+    ...random.maybe(50, { _id: { $gt: random.drawInteger(9) } }),
+  });
   const generateCondition = () =>
     random.callOne(
       () => ({ [first]: { $in: random.repeat(1, 5, () => generateScalar(random)) } }),
@@ -36,6 +41,7 @@ export function generatePlannedFind(random) {
       }),
       () => ({ $expr: { [comparison]: random.choose([operands, operands.toReversed()]) } }),
       () => generateFieldFilter(random),
+      () => ({ $or: random.repeat(16, 20, generateBranch) }),
     );
   const fields = {
     filter: { $and: random.repeat(1, 3, generateCondition) },

@@ -5,6 +5,7 @@
 #include "document/decimal.h"
 #include "document/path.h"
 #include "query/arithmetic.h"
+#include "query/match/branch_index.h"
 #include "query/match/match_node.h"
 #include "query/validation/json_schema.h"
 #include "query/work_budget.h"
@@ -108,7 +109,27 @@ bool MatchEvaluator::match_tree(const MatchNode& node, const auto& match_leaf) {
   return has_match == (node.kind == MatchKind::any_of);
 }
 
+std::optional<bool> MatchEvaluator::match_indexed_branches(const MatchNode& node,
+                                                           DocumentView document) {
+  const auto branches = node.operands->branches->find_branches(document);
+  if (!branches) return std::nullopt;
+  const ArrayIndex saved_index = matched_index_;
+  const bool has_match = std::ranges::any_of(*branches, [&](const BranchIndex::Entry& entry) {
+    return match_fields(node.children[entry.branch_index], document);
+  });
+  matched_index_ = saved_index;
+  return has_match;
+}
+
 bool MatchEvaluator::match_fields(const MatchNode& node, DocumentView document) {
+  if (node.kind == MatchKind::all_of) {
+    return std::ranges::all_of(
+        node.children, [&](const MatchNode& child) { return match_fields(child, document); });
+  }
+  if (node.kind == MatchKind::any_of && node.operands != nullptr) {
+    if (const std::optional<bool> is_match = match_indexed_branches(node, document))
+      return *is_match;
+  }
   return match_tree(node, [&](const MatchNode& leaf) {
     if (leaf.kind < MatchKind::expression) {
       return match_path(leaf, document.as_value(), leaf.path, std::nullopt);

@@ -40,6 +40,7 @@ enum class MatchKind : std::uint8_t {
   schema,
 };
 
+class BranchIndex;
 struct JsonSchema;
 
 // The operands that do not fit in a ValueView.
@@ -53,6 +54,8 @@ struct MatchOperands {
   std::vector<std::int64_t> integers;
   std::optional<Expression> expression;
   std::shared_ptr<const JsonSchema> schema;
+  // any_of, if it has operands.
+  std::shared_ptr<const BranchIndex> branches;
 };
 
 // A node of a parsed filter. It points into the BSON that it was parsed from. The default node is
@@ -107,6 +110,7 @@ class MatchEvaluator {
   Result<bool> take_result(bool is_match);
   bool record_result(Result<bool> result);
   bool match_tree(const MatchNode& node, const auto& match_leaf);
+  std::optional<bool> match_indexed_branches(const MatchNode& node, DocumentView document);
   bool match_fields(const MatchNode& node, DocumentView document);
   bool match_path(const MatchNode& node, ValueView value, std::optional<std::string_view> path,
                   ArrayIndex outer_index);

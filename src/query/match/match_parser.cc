@@ -5,6 +5,7 @@
 #include "document/json.h"
 #include "document/path.h"
 #include "query/arithmetic.h"
+#include "query/match/branch_index.h"
 #include "query/match/match_node.h"
 #include "query/name_table.h"
 #include "query/validation/json_schema.h"
@@ -118,6 +119,10 @@ void sort_children(MatchNode& node) {
   if (!std::ranges::is_sorted(node.children, {}, get_order))
     std::ranges::stable_sort(node.children, {}, get_order);
   for (MatchNode& child : node.children) sort_children(child);
+  if (node.kind != MatchKind::any_of) return;
+  if (auto branches = BranchIndex::build(node))
+    node.operands =
+        std::make_shared<const MatchOperands>(MatchOperands{.branches = std::move(branches)});
 }
 
 Result<MatchNode> sort_tree(Result<MatchNode> root) {
