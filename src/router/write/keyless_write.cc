@@ -121,14 +121,11 @@ class KeylessAttempt {
 };
 
 Task<Status> KeylessAttempt::run_attempt() {
-  const bool is_poll = start_time_ < state_.poll_end_time;
-  if (!is_poll && ++command_.locate_round > max_round) {
-    co_return make_error(ErrorCode::unavailable, "a write without the shard key failed {} attempts",
-                         max_round);
+  if (state_.shared_attempt) {
+    attempt_ = *state_.shared_attempt;
+  } else if (start_time_ >= state_.poll_end_time) {
+    CO_ASSIGN_OR_RETURN(attempt_, allocate_attempt(context_, command_));
   }
-  attempt_ = command_.locate_round << attempt_random_bits |
-             context_.services.runtime.generate_random() >> (64 - attempt_random_bits);
-  if (is_poll) attempt_ = 0;
   // An upsert is looked up only for its record: it may have run before the collection was sharded.
   IntervalSet intervals;
   if (!statement_.is_upsert) {
@@ -340,7 +337,7 @@ Task<bool> KeylessAttempt::is_candidate_contended() {
 Task<> KeylessAttempt::wait_for_turn(std::string_view conflict_reason) {
   state_.search.reset();
   bool has_advanced = false;
-  if (queue_shard_) {
+  if (queue_shard_ && !state_.shared_attempt) {
     if (!state_.ticket) {
       const bool has_array = candidate_ && candidate_->has_array_field();
       state_.ticket.emplace(context_, *queue_shard_, has_array ? array_queue_id_ : queue_id_,
@@ -416,6 +413,15 @@ void KeylessAttempt::record_conflict(std::string_view reason) {
 bool is_keyless_upsert(const WriteStatement& statement, const CollectionView& view) {
   return statement.is_upsert && view.table->get_metadata().is_sharded() &&
          !query::select_point_key(statement.filter, *view.pattern);
+}
+
+Result<std::uint64_t> allocate_attempt(Context& context, WriteCommand& command) {
+  if (++command.locate_round > max_round) {
+    return make_error(ErrorCode::unavailable, "a write without the shard key failed {} attempts",
+                      max_round);
+  }
+  return command.locate_round << attempt_random_bits |
+         context.services.runtime.generate_random() >> (64 - attempt_random_bits);
 }
 
 Task<Status> attempt_keyless_write(Context& context, Dispatcher& dispatcher,

@@ -27,6 +27,9 @@ struct KeylessState {
     poll_end_time = {};
   }
 
+  // Set for the only attempt of a statement that runs beside others, which have the same number. It
+  // waits in no queue.
+  std::optional<std::uint64_t> shared_attempt;
   std::optional<Search> search;
   // Set once the statement has lost a document to another write, or has found its queue contended.
   std::optional<ConflictTicket> ticket;
@@ -35,6 +38,9 @@ struct KeylessState {
   // Until then, attempts only look for the record of that other one.
   MonotonicTime poll_end_time{};
 };
+
+// Returns an attempt number above all earlier ones of `command`.
+Result<std::uint64_t> allocate_attempt(Context& context, WriteCommand& command);
 
 // Makes one attempt at the single-document statement `index`, whose candidates span shards: looks
 // the document up on the owners of its keys, then writes it by key (see LocateRequest in

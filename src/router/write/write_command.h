@@ -47,7 +47,7 @@ struct WriteCommand {
   WriteIdentity identity;
   std::optional<GeneratedValues> generated_values;
   // The high bits of the last attempt number of any statement without a shard key. A shard keeps
-  // one attempt number per command, so each statement's must exceed those of the earlier ones.
+  // one attempt number per command, so each must exceed those of the statements that have ended.
   std::uint64_t locate_round = 0;
 };
 

@@ -5,6 +5,7 @@
 #include "messages/lost_ranges.h"
 #include "router/dispatch/config_calls.h"
 #include "router/evaluation.h"
+#include "router/write/concurrent_statements.h"
 #include "router/write/multi_write.h"
 #include "router/write/statement_encoding.h"
 
@@ -421,6 +422,18 @@ Task<Status> WriteExecutor::run_alone(const CollectionView& view) {
   WriteStatement& statement = command_.statements[first_pending_index_];
   if (statement.kind == messages::STATEMENT_KIND_INSERT) {
     co_return co_await agree_on_generated_values(view);
+  }
+  std::vector<std::size_t> indexes;
+  if (first_pending_index_ >= concurrent_end_index_)
+    indexes = select_concurrent_statements(context_, command_, first_pending_index_, view);
+  if (indexes.size() > 1) {
+    concurrent_end_index_ = indexes.back() + 1;
+    CO_RETURN_IF_ERROR(co_await run_concurrent_statements(context_, command_, indexes, view));
+    const auto has_result = [this](std::size_t index) {
+      return command_.statements[index].result.has_value();
+    };
+    if (std::ranges::any_of(indexes, has_result)) dispatcher_.record_progress();
+    co_return {};
   }
   Status syntax = co_await check_statement_syntax(context_, command_, first_pending_index_);
   if (syntax.ok() && statement.is_multi && context_.request.transaction_number) {

@@ -106,6 +106,8 @@ class WriteExecutor final : public Operation {
   bool was_large_statement_refused_ = false;
   // Of the first pending statement.
   KeylessState keyless_state_;
+  // The pending statements below it have failed beside others, so each now runs by itself.
+  std::size_t concurrent_end_index_ = 0;
   std::optional<ScopedCount> key_write_count_;
   bool needs_revalidation_ = false;
   // Of the filters that this round has parsed, and of their intervals. It bounds the round's time.
