@@ -89,6 +89,10 @@ void defer_transformations(std::span<const Field> fields, std::span<StagePointer
 }  // namespace
 
 Error make_unknown_stage_error(std::string_view stage_name) {
+  if (stage_name == "$merge") {
+    return make_error(ErrorCode{40601},
+                      "$merge can only be the last stage of a command's pipeline, without explain");
+  }
   return make_error(ErrorCode{40324}, "Unrecognized or unsupported pipeline stage name: '{}'",
                     stage_name);
 }

@@ -1,5 +1,5 @@
-// Sequences of commands on validators and hidden indexes, and malformed stages and schemas, against
-// MongoDB.
+// Sequences of commands on validators, hidden indexes and $merge, and malformed stages and schemas,
+// against MongoDB.
 import assert from 'node:assert/strict';
 import { after, before, test } from 'node:test';
 import { inspect } from 'node:util';
@@ -117,6 +117,84 @@ test('an index is hidden and shown as in MongoDB', async () => {
     modify({ name: 'absent', hidden: true }),
     modify({ name: 'code', hidden: 'yes' }),
     modify({ name: 'code' }),
+  ]);
+});
+
+test('each mode of $merge writes as in MongoDB', async () => {
+  const insert = (/** @type {string} */ name, /** @type {object[]} */ documents) => ({
+    insert: name,
+    documents,
+  });
+  const merge = (/** @type {object} */ options, /** @type {object[]} */ ...stages) => ({
+    aggregate: 'input',
+    pipeline: [{ $sort: { _id: 1 } }, ...stages, { $merge: { into: 'totals', ...options } }],
+    let: { step: 100 },
+    cursor: {},
+  });
+  const reset = [
+    { drop: 'totals' },
+    { create: 'totals', validator: { kg: { $gt: 0 } } },
+    { createIndexes: 'totals', indexes: [{ key: { code: 1 }, name: 'code', unique: true }] },
+    insert('totals', [
+      { _id: 1, code: 'a', kg: 10, old: true },
+      { _id: 9, code: 'z', kg: 90 },
+    ]),
+  ];
+  const sum = [
+    {
+      $set: {
+        kg: { $add: ['$kg', '$$new.kg', '$$step'] },
+        none: '$$new.none',
+        list: '$$new.list.a',
+      },
+    },
+  ];
+  const modes = ['merge', 'replace', 'keepExisting', sum].flatMap((whenMatched) =>
+    ['insert', 'discard'].map((whenNotMatched) => ({ whenMatched, whenNotMatched })),
+  );
+  const withoutId = { $unset: '_id' };
+  const commands = [
+    ...modes.map((mode) => merge(mode)),
+    ...modes.map((mode) => merge({ ...mode, on: 'code' }, withoutId)),
+    // All results have one key, which the target lacks.
+    ...modes.map((mode) => merge({ ...mode, on: 'code' }, withoutId, { $set: { code: 'new' } })),
+    merge({
+      let: { kg: { $multiply: ['$kg', 2] } },
+      whenMatched: [{ $set: { kg: '$$kg', text: { $literal: '$$kg' } } }],
+    }),
+    merge({ whenMatched: 'fail' }, { $skip: 1 }),
+    merge({ whenNotMatched: 'fail' }, { $limit: 1 }),
+    merge({ into: { db: 'options', coll: 'totals' } }),
+    { ...merge({}, { $set: { kg: -1 } }), bypassDocumentValidation: true },
+  ];
+  const failures = [
+    merge({ whenMatched: 'fail' }),
+    merge({ whenNotMatched: 'fail' }),
+    merge({}, { $set: { code: 'z' } }),
+    merge({}, { $set: { kg: -1 } }),
+    merge({ on: 'code' }, { $set: { _id: 7 } }),
+    ...[null, ['a'], '$$REMOVE'].map((code) => merge({ on: 'code' }, { $set: { code } })),
+    ...[[], 1, [1], ['code', 'code']].map((on) => merge({ on })),
+    ...[{ whenMatched: 'other' }, { let: {} }, { unknown: 1 }, { into: 1 }].map((options) =>
+      merge(options),
+    ),
+    merge({ whenMatched: [{ $set: { a: '$$unknown' } }] }),
+    merge({}, { $merge: 'other' }),
+  ];
+  await compareCommands([
+    insert('input', [
+      { _id: 1, code: 'a', kg: 1, list: [{ a: 1 }, { a: '$kg' }] },
+      { _id: 2, code: 'b', kg: 2 },
+      { _id: 3, code: 'c', kg: 3 },
+    ]),
+    ...commands.flatMap((command) => [
+      ...reset,
+      command,
+      { find: 'totals', sort: { code: 1 }, projection: { _id: 0 } },
+    ]),
+    ...failures.flatMap((command) => [...reset, command]),
+    { aggregate: 'input', pipeline: [{ $merge: 'created' }], cursor: {} },
+    { find: 'created', sort: { _id: 1 } },
   ]);
 });
 

@@ -98,7 +98,7 @@ test('nearest also reads from the primary', async () => {
 
 test('refuses options that would have no effect', async () => {
   for (const [command, code] of [
-    [{ find: 'parcels', allowPartialResults: true }, 115],
+    [{ find: 'parcels', showRecordId: true }, 115],
     [{ find: 'parcels', $readPreference: { mode: 'nearest', hedge: { enabled: true } } }, 115],
     [{ find: 'parcels', $readPreference: { mode: 'nearest', maxStalenessSeconds: '9' } }, 14],
     [{ create: 'other', idIndex: { key: { a: 1 }, name: 'a' } }, 2],

@@ -196,6 +196,16 @@ test('statistics do not give access to documents, and a writer cannot evade a va
   const bypass = { insert: 'checked', documents: [{}], bypassDocumentValidation: true };
   await assert.rejects(writer.command(bypass), refusal);
   await assert.rejects(writer.command({ collMod: 'checked', validationLevel: 'off' }), refusal);
+  const merge = (database, into, options) =>
+    database
+      .collection('parcels')
+      .aggregate([{ $merge: { into } }], options)
+      .toArray();
+  await assert.rejects(merge(await connectWith('read'), 'copies'), refusal);
+  await assert.rejects(merge(writer, { db: 'billing', coll: 'invoices' }), refusal);
+  await assert.rejects(merge(writer, 'checked', { bypassDocumentValidation: true }), refusal);
+  await assert.rejects(readStatistics({ $merge: 'copies' }), refusal);
+  await merge(writer, 'copies');
   assert.equal((await root.db('tracking').command(bypass)).n, 1);
   await administrator.command({ collMod: 'checked', validationLevel: 'off' });
 });

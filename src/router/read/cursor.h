@@ -54,6 +54,7 @@ class Cursor {
            (source_ == nullptr ? 0 : source_->get_buffered_bytes());
   }
 
+  bool is_partial() const { return source_ != nullptr && source_->is_partial(); }
   bool is_tailable() const { return source_ != nullptr && source_->is_tailable(); }
   // Returns the postBatchResumeToken of a tailable cursor, and no bytes for any other.
   std::string get_resume_token() const {

@@ -51,8 +51,10 @@ void begin_batch(document::Builder& reply, std::string_view batch_field) {
 }
 
 void finish_batch(document::Builder& reply, std::int64_t cursor_id,
-                  std::string_view collection_name, std::string_view resume_token) {
+                  std::string_view collection_name, std::string_view resume_token,
+                  bool is_partial) {
   reply.end_nested();
+  if (is_partial) reply.append_boolean("partialResultsReturned", true);
   if (!resume_token.empty())
     reply.append_document("postBatchResumeToken", DocumentView(resume_token));
   reply.append_int64("id", cursor_id).append_string("ns", collection_name).end_nested();
@@ -77,6 +79,7 @@ Task<Status> reply_with_cursor(Context& context, std::unique_ptr<Cursor> cursor,
   if (cursor->is_tailable() && context.reply.size() > empty_reply_bytes)
     CO_RETURN_IF_ERROR(co_await authorize_events(context));
   const std::string resume_token = cursor->get_resume_token();
+  const bool is_partial = cursor->is_partial();
   std::int64_t id = 0;
   if (!cursor->is_exhausted() && !options.is_single_batch) {
     cursor->get_origin() = {
@@ -86,7 +89,7 @@ Task<Status> reply_with_cursor(Context& context, std::unique_ptr<Cursor> cursor,
     CO_ASSIGN_OR_RETURN(id, context.services.cursors.add_cursor(
                                 std::move(cursor), make_owner(context), options.can_time_out));
   }
-  finish_batch(context.reply, id, context.request.collection_name, resume_token);
+  finish_batch(context.reply, id, context.request.collection_name, resume_token, is_partial);
   co_return {};
 }
 
@@ -116,7 +119,7 @@ Task<Status> reply_with_next_batch(Context& context, std::int64_t id,
   if (cursor.is_tailable() && context.reply.size() > empty_reply_bytes)
     CO_RETURN_IF_ERROR(co_await authorize_events(context));
   finish_batch(context.reply, cursor.is_exhausted() ? 0 : id, context.request.collection_name,
-               cursor.get_resume_token());
+               cursor.get_resume_token(), cursor.is_partial());
   deduct_elapsed_time(context, origin);
   co_return checkout.check_in();
 }

@@ -16,7 +16,8 @@ inline constexpr std::string_view next_batch_field = "nextBatch";
 // Open and close the reply field `cursor`, between which the caller appends documents.
 void begin_batch(document::Builder& reply, std::string_view batch_field);
 void finish_batch(document::Builder& reply, std::int64_t cursor_id,
-                  std::string_view collection_name, std::string_view resume_token = {});
+                  std::string_view collection_name, std::string_view resume_token = {},
+                  bool is_partial = false);
 
 struct CursorOptions {
   std::optional<std::uint64_t> batch_size;

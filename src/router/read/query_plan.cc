@@ -133,8 +133,8 @@ Result<QueryPlan> plan_find(Context& context) {
     plan.scan.set_limit(plan.skip + limit);
   }
   arguments.refuse_fields({"min", "max"});
-  arguments.refuse_booleans(
-      {"tailable", "awaitData", "returnKey", "showRecordId", "allowPartialResults"});
+  arguments.refuse_booleans({"tailable", "awaitData", "returnKey", "showRecordId"});
+  plan.allows_partial_results = arguments.get_boolean("allowPartialResults");
   plan.allows_disk_use = read_disk_permission(arguments);
   // MongoDB ignores it too.
   arguments.get_boolean("oplogReplay");
@@ -195,8 +195,10 @@ Task<std::unique_ptr<ShardScan>> open_shard_scan(Context& context, const QueryPl
   messages::ScanRequest scan = plan.scan;
   if (scan.filter().size() <= max_inline_bytes && scan.filter().find("$expr") != std::string::npos)
     scan.set_filter(co_await extend_filter(context, scan));
-  co_return std::make_unique<ShardScan>(context.services.runtime, plan.collection_name, plan.read,
-                                        std::move(scan), plan.allows_disk_use);
+  auto source = std::make_unique<ShardScan>(context.services.runtime, plan.collection_name,
+                                            plan.read, std::move(scan), plan.allows_disk_use);
+  if (plan.allows_partial_results) source->allow_partial_results();
+  co_return source;
 }
 
 Task<Result<std::unique_ptr<DocumentSource>>> open_source(

@@ -26,6 +26,7 @@ struct QueryPlan {
   // See query::PipelinePlan.
   bool reads_collection = true;
   bool allows_disk_use = true;
+  bool allows_partial_results = false;
   // Applied last.
   std::uint64_t skip = 0;
   std::optional<std::uint64_t> limit;

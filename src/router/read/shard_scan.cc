@@ -71,7 +71,12 @@ Task<Status> ShardScan::fetch_documents(Context& context, std::size_t requested_
   CHECK(!is_exhausted(), "the scan is exhausted after returned_count={}", returned_count_);
   Dispatcher dispatcher(context, collection_name_);
   while (needs_round()) {
-    CO_RETURN_IF_ERROR(co_await advance_streams(context, dispatcher, requested_count));
+    Status status = co_await advance_streams(context, dispatcher, requested_count);
+    if (!status.ok()) {
+      const bool is_outage = is_internal_code(status.error().code) && !context.admission.is_shed;
+      if (!is_outage || !abandon_failed_streams()) co_return status;
+      dispatcher.record_progress();
+    }
     if (is_ordered_ && !spilled_sort_) CO_RETURN_IF_ERROR(co_await sort_buffers(context));
     if (!spilled_sort_) continue;
     CO_RETURN_IF_ERROR(co_await spill_buffers(context));
@@ -146,6 +151,17 @@ Task<Status> ShardScan::advance_streams(Context& context, Dispatcher& dispatcher
     co_return {};
   }
   co_return co_await run_round(context, dispatcher, requested_count);
+}
+
+bool ShardScan::abandon_failed_streams() {
+  if (!allows_partial_results_) return false;
+  bool has_abandoned = false;
+  for (ScanStream& stream : streams_) {
+    if (!stream.has_failed || stream.is_complete) continue;
+    stream.lease.reset();
+    stream.is_complete = has_abandoned = is_partial_ = true;
+  }
+  return has_abandoned;
 }
 
 Task<Status> ShardScan::plan_windows(Context& context) {

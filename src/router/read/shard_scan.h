@@ -34,6 +34,9 @@ class ShardScan final : public DocumentSource {
   Task<Status> fetch_documents(Context& context, std::size_t requested_count,
                                std::vector<std::string>& output) override;
   void allow_packing() override { allows_packing_ = true; }
+  // A shard that the scan gives up on then ends only its own part.
+  void allow_partial_results() { allows_partial_results_ = true; }
+  bool is_partial() const override { return is_partial_; }
   Status check_document(std::string_view document) const override;
   bool is_exhausted() const override;
   std::size_t get_buffered_bytes() const override;
@@ -55,6 +58,8 @@ class ShardScan final : public DocumentSource {
   // Brings the streams up to the current routing table, then asks each that needs it for a batch.
   Task<Status> advance_streams(Context& context, Dispatcher& dispatcher,
                                std::size_t requested_count);
+  // Ends the streams whose last call failed, if the result may be partial. Returns false if none.
+  bool abandon_failed_streams();
   Task<Status> plan_windows(Context& context);
   void open_window(ShardPartitioner& partitioner);
   bool reads_snapshot(const ScanStream& stream) const;
@@ -95,6 +100,8 @@ class ShardScan final : public DocumentSource {
   bool has_unsorted_stream_ = false;
   bool allows_packing_ = false;
   bool allows_disk_use_;
+  bool allows_partial_results_ = false;
+  bool is_partial_ = false;
   // The direction in which key order is the requested one, if there is one.
   std::optional<document::Direction> key_direction_;
   // Those not yet opened. The streams belong to the last one that was.
