@@ -53,6 +53,12 @@ groups:
         annotations:
           summary: 'The shard of {{ $labels.instance }} refuses requests for lost ranges; run `waybill restore --shard` or `waybill cluster accept-loss --ranges`.'
 
+      - alert: WaybillTransactionDecisionLost
+        expr: waybill_lost_transaction_decisions > 0
+        labels: { severity: critical }
+        annotations:
+          summary: 'A transaction locks documents on {{ $labels.instance }} until `resolveTransaction` ends it.'
+
       - alert: WaybillShardStalled
         expr: max by (job, shard, kind) (waybill_shard_stalled) == 1
         for: 1m

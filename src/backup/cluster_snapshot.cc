@@ -116,12 +116,25 @@ Task<Result<std::string>> ClusterSnapshot::load_cut() {
   };
   CO_ASSIGN_OR_RETURN(catalog_, co_await config::load_catalog(std::move(scan)));
   CO_RETURN_IF_ERROR(config::require_shards(catalog_));
+  std::set<ShardId> shard_ids;
+  for (const auto& [id, shard] : shards_) shard_ids.insert(id);
+  PreparedWrites::Scanner scan_stored = [this](ShardId shard, storage::KeyRange range) {
+    return scan_set(*shards_.at(shard), std::move(range));
+  };
+  CO_RETURN_IF_ERROR(co_await prepared_writes_.load(std::move(shard_ids), std::move(scan_stored)));
   std::string reason = find_unstable_collection();
   for (const auto& [id, shard] : shards_) {
     CO_ASSIGN_OR_RETURN(std::string mismatch, co_await find_mismatched_keys(id));
     if (reason.empty()) reason = std::move(mismatch);
   }
   co_return reason;
+}
+
+Task<Result<storage::ScanResult>> ClusterSnapshot::scan_shard(ShardId shard,
+                                                              storage::KeyRange range) {
+  CO_ASSIGN_OR_RETURN(storage::ScanResult result, co_await scan_set(*shards_.at(shard), range));
+  prepared_writes_.apply_to_scan(shard, range, result);
+  co_return result;
 }
 
 Task<Result<std::string>> ClusterSnapshot::find_shard_under_repair() {

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "backup/job.h"
+#include "backup/prepared_writes.h"
 #include "config/catalog/catalog.h"
 #include "replication/methods.h"
 #include "storage/store/snapshot.h"
@@ -50,9 +51,7 @@ class ClusterSnapshot {
   // progress counts as complete, unless the cut still has all of the target that it replaces.
   std::optional<std::string> find_name_in_cut(const config::Collection& collection) const;
   // Reads the first part of `range` on a shard that owns a range in the catalog.
-  Task<Result<storage::ScanResult>> scan_shard(ShardId shard, storage::KeyRange range) {
-    return scan_set(*shards_.at(shard), std::move(range));
-  }
+  Task<Result<storage::ScanResult>> scan_shard(ShardId shard, storage::KeyRange range);
 
  private:
   // True if no owner of `collection`, which is being dropped, has logged that.
@@ -92,6 +91,7 @@ class ClusterSnapshot {
   HybridTime time_{};
   std::map<std::uint64_t, std::uint64_t> last_entry_times_;
   config::Catalog catalog_;
+  PreparedWrites prepared_writes_;
   // Of the last attempt.
   bool is_converting_keys_ = false;
   TaskGroup renewal_;

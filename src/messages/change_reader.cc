@@ -131,7 +131,7 @@ Task<Status> confirm_primary(const ChangeSource& source) {
 
 // Fails if the reader's last entry is not in this log, because a recovery has given it up.
 Task<Status> check_same_history(const ChangeSource& source) {
-  auto& [runtime, replica, request, tail] = source;
+  auto& [runtime, replica, request, tail, late_changes] = source;
   const LogIndex last_index = request.next_index() - 1;
   if (last_index > replica.get_last_position().index && replica.is_primary()) {
     // The log of a former primary may be shorter too.
@@ -154,7 +154,7 @@ Task<Status> check_same_history(const ChangeSource& source) {
 
 Task<Result<ChangesReply>> read_reply(const ChangeSource& source, ChangeDecoder decode,
                                       const GapReader& has_gap) {
-  auto& [runtime, replica, request, tail] = source;
+  auto& [runtime, replica, request, tail, late_changes] = source;
   if (replica.is_primary()) {
     const HybridTime closed_time = HybridTime{request.through_time()};
     // A new stream starts at the reported time, which must cover a successor's writes.
@@ -173,23 +173,29 @@ Task<Result<ChangesReply>> read_reply(const ChangeSource& source, ChangeDecoder 
     CO_ASSIGN_OR_RETURN(index, co_await find_index_after(replica, request, reply));
   } else {
     CO_RETURN_IF_ERROR(co_await check_same_history(source));
-    // A restore also needs changes that the tail does not know.
-    if (tail != nullptr && !request.is_for_restore()) index = tail->skip_entries(request, index);
+  }
+  replication::LogPosition end{.index = replica.get_applied_index(),
+                               .time = replica.get_applied_time()};
+  if (late_changes != nullptr && request.max_bytes() > 0)
+    end = late_changes->find_last_readable().value_or(end);
+  // A restore also needs changes that the tail does not know.
+  if (index == request.next_index() && index <= end.index && tail != nullptr &&
+      !request.is_for_restore()) {
+    index = std::min(tail->skip_entries(request, index), end.index + 1);
   }
   if (tail != nullptr && replica.is_primary()) reply.set_primary_name(tail->get_member_name());
-  if (index > replica.get_applied_index()) {
-    reply.set_complete_time(to_underlying(replica.get_applied_time()));
+  if (index > end.index) {
+    reply.set_complete_time(to_underlying(end.time));
     // The next entries may precede after_time, and their trimming must not fail the reader.
     if (request.next_index() == 0 && reply.complete_time() < request.after_time()) co_return reply;
     reply.set_next_index(index);
-    reply.set_last_entry_time(index - 1 == replica.get_applied_index()
-                                  ? to_underlying(replica.get_applied_time())
-                                  : request.last_entry_time());
+    reply.set_last_entry_time(index - 1 == end.index ? to_underlying(end.time)
+                                                     : request.last_entry_time());
     co_return reply;
   }
-  const LogIndex applied_index = replica.get_applied_index();
-  CO_ASSIGN_OR_RETURN(const std::vector<EntryPointer> entries,
+  CO_ASSIGN_OR_RETURN(std::vector<EntryPointer> entries,
                       co_await replica.read_applied_entries(index, request.max_bytes()));
+  entries.resize(std::min<std::size_t>(entries.size(), end.index + 1 - index));
   replication::LogPosition last;
   std::size_t reply_bytes = 0;
   for (std::size_t offset = 0; offset < entries.size(); ++offset) {
@@ -232,7 +238,7 @@ Task<Result<ChangesReply>> read_reply(const ChangeSource& source, ChangeDecoder 
     if (reply_bytes > request.max_bytes()) break;
     co_await yield_if_needed(runtime, count_work_units(entry->payload.size()));
   }
-  reply.set_is_truncated(last.index < applied_index);
+  reply.set_is_truncated(last.index < end.index);
   reply.set_complete_time(to_underlying(last.time));
   reply.set_next_index(last.index + 1);
   reply.set_last_entry_time(to_underlying(last.time));
@@ -291,6 +297,14 @@ Error make_recovery_error(std::string_view set_name) {
 Task<Result<ChangesReply>> read_changes(ChangeSource source, ChangeDecoder decode,
                                         GapReader has_gap) {
   Result<ChangesReply> reply = co_await read_reply(source, decode, has_gap);
+  if (reply.ok() && source.late_changes != nullptr && source.request.max_bytes() > 0) {
+    const ChangesRequest& request = source.request;
+    const HybridTime after_time{
+        std::max({request.after_time(), reply->gap_end_time(),
+                  request.next_index() != 0 ? request.last_entry_time() : 0})};
+    Status added = co_await source.late_changes->add_changes(source, after_time, *reply);
+    if (!added.ok()) reply = std::move(added).error();
+  }
   if (reply.ok() || !is_missing_entry(reply.error())) co_return reply;
   std::string cause = "log_window_bytes limits it";
   if (reply.error().code == ErrorCode::corruption) {

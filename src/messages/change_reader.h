@@ -49,6 +49,7 @@ inline std::string_view get_database_scope(std::string_view name) {
 bool is_in_scope(const ChangesRequest& request, std::string_view name);
 
 class ChangeTail;
+class LateChanges;
 
 struct ChangeSource {
   Runtime& runtime;
@@ -56,6 +57,22 @@ struct ChangeSource {
   const ChangesRequest& request;
   // Lets the request skip the entries without selected changes. May be null.
   const ChangeTail* tail = nullptr;
+  // May be null.
+  const LateChanges* late_changes = nullptr;
+};
+
+// The changes that take effect before the entry that logs them. The ChangeDecoder omits them.
+class LateChanges {
+ public:
+  // Returns an applied entry after which such changes may yet be added, or nullopt if there is
+  // none.
+  virtual std::optional<replication::LogPosition> find_last_readable() const = 0;
+  // Merges those after `after_time`, and through its complete_time, into `reply`.
+  virtual Task<Status> add_changes(const ChangeSource& source, HybridTime after_time,
+                                   ChangesReply& reply) const = 0;
+
+ protected:
+  ~LateChanges() = default;
 };
 
 // Appends the selected changes of one command to the reply, with their ordinals but without times.

@@ -34,6 +34,8 @@ struct TransactionId {
     return bytes.append(session);
   }
 
+  std::string_view get_session_uuid() const { return std::string_view(session).substr(0, 16); }
+
   HybridTime snapshot_time{};
   // A driver can start one number on two routers.
   std::uint64_t nonce = 0;

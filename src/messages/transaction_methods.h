@@ -30,6 +30,7 @@ inline constexpr rpc::Method<CheckAbsentNameRequest, TransactionAcknowledgement>
 inline constexpr rpc::Method<TransactionWriteRequest, TransactionWriteReply> write_documents{
     544, WorkClass::point, rpc::Cancellation::at_any_time};
 inline constexpr rpc::Method<CommitTransactionRequest, Decision> commit_transaction{545};
+inline constexpr rpc::Method<ListTransactionsRequest, ListTransactionsReply> list_transactions{549};
 
 // Coordinator to participant.
 inline constexpr rpc::Method<PrepareTransactionRequest, TransactionAcknowledgement>

@@ -95,10 +95,10 @@ struct Options {
   // A participant that has no decision after this long asks for it.
   Duration transaction_resolve_delay = 500ms;
   // What one transaction, and all together, may write on the shard. A commit stages all of it in
-  // one step.
+  // one step, and one reply of changes can hold the commits of all.
   std::uint32_t max_transaction_documents = 10'000;
   std::uint64_t max_transaction_bytes = 32 * mebibyte;
-  std::uint64_t max_total_transaction_bytes = 256 * mebibyte;
+  std::uint64_t max_total_transaction_bytes = 96 * mebibyte;
 
   // How often documents are deleted under TTL indexes.
   Duration document_expiry_interval = std::chrono::minutes(1);

@@ -147,8 +147,8 @@ class ShardServer::Components final : StateMachine::Listener {
     server.register_handler(messages::read_changes_method, [this](auto&& request) {
       if (request.selects_index_entries())
         return messages::read_changes({context_.runtime, replica_, request}, decode_entry_changes);
-      return messages::read_changes(
-          {context_.runtime, replica_, request, &change_tail_}, decode_changes,
+      return transactions_.get_late_commits().read_changes(
+          request, change_tail_,
           [this](replication::Term term) { return has_history_gap(context_, term); });
     });
     server.register_handler(messages::wait_for_changes_method, [this](auto&& request) {

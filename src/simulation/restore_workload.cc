@@ -68,7 +68,8 @@ Task<> RestoreWorkload::run_archivers() {
   }
 }
 
-Task<> RestoreWorkload::finish() {
+Task<> RestoreWorkload::finish(Observer observe_result) {
+  observe_result_ = std::move(observe_result);
   const std::vector<checker::StreamedChange>& changes = stream_.get_changes();
   if (!backup_) co_return;
   const HybridTime end_time = runtime_.get_hybrid_clock().get_time();
@@ -146,6 +147,7 @@ Task<Status> RestoreWorkload::check_time(HybridTime time, std::string output_dir
     CO_RETURN_IF_ERROR(read_documents(file_system, output_directory, collection, restored[name]));
   }
   WAYBILL_PROBE(runtime_, "restore_compared");
+  CO_RETURN_IF_ERROR(observe_result_(output_directory, manifest));
   co_return checker::check_restore(stream_.get_changes(), time, std::move(restored));
 }
 

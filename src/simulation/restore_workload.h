@@ -15,8 +15,10 @@ class RestoreWorkload {
   // Requires that no fault has begun.
   Task<> start();
   void stop() { tasks_.cancel_all(); }
-  // Records the violations. Call after StreamWorkload::finish.
-  Task<> finish();
+  // Records the violations. Call after StreamWorkload::finish. `observe_result` sees each result of
+  // a roll-forward.
+  using Observer = std::function<Status(const std::string& directory, const backup::Manifest&)>;
+  Task<> finish(Observer observe_result);
 
  private:
   backup::ClusterAccess get_access() { return {runtime_, cluster_.get_rpc_client(), config_}; }
@@ -37,6 +39,7 @@ class RestoreWorkload {
   bool is_enabled_;
   replication::ReplicaSetClient config_;
   std::optional<backup::Manifest> backup_;
+  Observer observe_result_;
   TaskGroup tasks_;
 };
 

@@ -83,8 +83,10 @@ class FaultSimulation {
       if (recorder_.get_lost_sets().empty()) {
         runtime.run_task(transaction_workload_.finish());
         runtime.run_task(stream_workload_.finish());
-        runtime.run_task(restore_workload_.finish());
+        runtime.run_task(restore_workload_.finish(
+            std::bind_front(&TransactionWorkload::add_restored_state, &transaction_workload_)));
         runtime.run_task(catalog_workload_.finish());
+        transaction_workload_.record_violations();
       }
     } else {
       recorder_.add_violation("startup", started.error().to_string() + describe_members(cluster_));

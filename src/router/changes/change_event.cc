@@ -3,6 +3,7 @@
 #include <array>
 
 #include "messages/collection_metadata.h"
+#include "messages/transaction_id.h"
 #include "router/read/query_plan.h"
 
 namespace waybill::router {
@@ -43,6 +44,12 @@ std::string build_change_event(const ChangeMerger::Item& item, ValueView current
       begin_event(item.token, is_rename ? "rename" : operation_types.at(change.kind()),
                   document.payload().size() + change.name().size() + change.document_key().size() +
                       change.update_description().size());
+  if (const auto id = messages::TransactionId::parse(change.transaction_id())) {
+    event.append_int64("txnNumber", id->number)
+        .begin_document("lsid")
+        .append_binary("id", id->get_session_uuid(), document::uuid_binary_subtype)
+        .end_nested();
+  }
   event.append_value("fullDocument", document);
   append_namespace(event, "ns", change.name());
   if (is_rename) append_namespace(event, "to", change.new_name());

@@ -63,6 +63,10 @@ constexpr std::array commands = std::to_array<Command>({
     // Other users' operations require cluster_admin.
     {"currentOp", run_current_operations, Privilege::authenticated, admin | read_only},
     {"killOp", run_kill_operation, Privilege::cluster_admin, admin},
+    {"listTransactions", run_list_transactions, Privilege::cluster_admin,
+     admin | read_only | CommandTrait::test_only},
+    {"resolveTransaction", run_resolve_transaction, Privilege::cluster_admin,
+     admin | CommandTrait::test_only},
     {"listCommands", run_list_commands, Privilege::authenticated, read_only},
     {"getParameter", run_get_parameter, Privilege::cluster_admin, admin | read_only},
     {"getLog", run_get_log, Privilege::cluster_admin, admin | read_only},

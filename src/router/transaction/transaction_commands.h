@@ -26,6 +26,9 @@ inline bool ends_transaction(std::string_view command_name) {
 
 Task<Status> run_commit_transaction(Context& context);
 Task<Status> run_abort_transaction(Context& context);
+// For operators.
+Task<Status> run_list_transactions(Context& context);
+Task<Status> run_resolve_transaction(Context& context);
 
 // For a getMore: fails unless it is in the transaction that opened its cursor, which may be null.
 // A snapshot read continues in its snapshot.

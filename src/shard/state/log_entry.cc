@@ -137,6 +137,12 @@ Result<std::vector<MutationView>> view_payload(std::string_view payload) {
   return mutations;
 }
 
+std::optional<MutationView> view_first_mutation(std::string_view payload) {
+  if (!has_known_version(payload)) return std::nullopt;
+  payload.remove_prefix(1);
+  return consume_mutation(payload);
+}
+
 bool may_contain_mutation(std::string_view payload,
                           absl::FunctionRef<bool(const MutationView& mutation)> predicate) {
   if (!has_known_version(payload) || payload.starts_with(char{1})) return true;

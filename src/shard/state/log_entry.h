@@ -9,6 +9,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -82,6 +83,9 @@ struct MutationView {
 // Returns the mutations of a payload that has been applied, with their change records. Fails with
 // log_trimmed if its format version has no change records.
 Result<std::vector<MutationView>> view_payload(std::string_view payload);
+
+// Returns nullopt if `payload` has no mutation.
+std::optional<MutationView> view_first_mutation(std::string_view payload);
 
 // False if `payload` is well-formed, has change records where it needs them, and has no mutation
 // that `predicate` accepts.

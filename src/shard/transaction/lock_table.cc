@@ -85,11 +85,6 @@ bool LockTable::is_behind_barrier(std::string_view key) const {
   return false;
 }
 
-std::optional<HybridTime> LockTable::find_oldest_prepare_time() const {
-  if (prepare_times_.empty()) return std::nullopt;
-  return prepare_times_.begin()->first;
-}
-
 LockTable::Holder* LockTable::find_prepared_holder(const Schema& schema, const KeyAccess& access,
                                                    HybridTime time) const {
   if (prepare_times_.empty() || prepare_times_.begin()->first > time) return nullptr;

@@ -44,6 +44,7 @@ class LockTable {
     State get_state() const { return state_; }
     // Requires State::prepared.
     HybridTime get_prepare_time() const { return prepare_time_; }
+    std::size_t get_lock_count() const { return locks_.size(); }
     std::vector<std::string_view> list_locked_keys() const;
     // Notified when it ends.
     Condition& get_condition() { return changed_; }
@@ -90,8 +91,9 @@ class LockTable {
   }
 
   std::size_t get_prepared_count() const { return prepare_times_.size(); }
-  // Every transaction that has yet to commit here, after a prepare, gets a later time.
-  std::optional<HybridTime> find_oldest_prepare_time() const;
+  Holder* find_oldest_prepared() const {
+    return prepare_times_.empty() ? nullptr : prepare_times_.begin()->second;
+  }
   // Returns a holder of a document of `access` that was prepared at or before `time`.
   Holder* find_prepared_holder(const Schema& schema, const KeyAccess& access,
                                HybridTime time) const;

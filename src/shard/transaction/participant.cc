@@ -79,6 +79,8 @@ Task<Status> Participant::log_parts(Transaction& transaction,
         const HybridTime time = context_.replica.fix_next_entry_time();
         *part.mutable_coordinator() = transaction.coordinator = coordinator;
         part.set_prepare_time(to_underlying(time));
+        part.set_preceding_index(context_.replica.get_last_position().index);
+        part.set_preceding_time(to_underlying(context_.replica.get_last_position().time));
         context_.catalog.get_locks().mark_prepared(transaction, time);
       }
       // While the parts are being logged, the coordinator has nothing to answer.
@@ -102,6 +104,17 @@ Task<Status> Participant::finish_transaction(const messages::FinishTransactionRe
   }
   const TransactionPointer transaction =
       context_.transactions.find_transaction(request.transaction_id());
+  Decision decision = request.decision();
+  if (request.is_from_operator()) {
+    if (!transaction || !transaction->is_decision_lost) {
+      co_return make_error(ErrorCode::illegal_operation,
+                           "{} has no such transaction in the state 'decisionLost'",
+                           context_.replica.get_replica_set().name());
+    }
+    decision.set_commit_time(to_underlying(context_.runtime.generate_hybrid_time()));
+    WAYBILL_LOG(context_.runtime, warning, "transaction_resolved", "transaction_id={} outcome={}",
+                to_hex(transaction->id), outcome == Decision::COMMITTED ? "commit" : "abort");
+  }
   if (!transaction || transaction->get_state() != State::prepared) {
     // A former primary may lack the prepare.
     if (outcome == Decision::COMMITTED)
@@ -111,7 +124,7 @@ Task<Status> Participant::finish_transaction(const messages::FinishTransactionRe
       context_.transactions.abort_transaction(request.transaction_id());
     co_return Status();
   }
-  begin_finish(transaction, request.decision());
+  begin_finish(transaction, decision);
   while (transaction->is_finishing && !transaction->has_ended()) {
     if (!co_await transaction->get_condition().wait(deadline)) break;
   }
@@ -226,6 +239,7 @@ Task<> Participant::run_resolution(TransactionPointer transaction) {
     WAYBILL_LOG(context_.runtime, error, "transaction_decision_lost",
                 "transaction_id={} coordinator={}", to_hex(transaction->id),
                 transaction->coordinator.shard().name());
+    context_.transactions.mark_decision_lost(*transaction);
     delay = 1min;
   }
   transaction->due_time = context_.runtime.get_deadline_after(delay);

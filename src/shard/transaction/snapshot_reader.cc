@@ -35,9 +35,10 @@ Status SnapshotReader::check_current() const {
 Task<Result<bool>> SnapshotReader::wait_for_earlier_changes(const Schema& schema,
                                                             const KeyAccess& access) {
   replication::Replica& replica = context_.replica;
+  const bool has_keys = !access.keys.empty() || !access.intervals.empty();
   // The history learns of a range's arrival when its entry is applied.
   if (context_.catalog.has_anticipated_move() ||
-      (replica.get_applied_time() < get_time() &&
+      (has_keys && replica.get_applied_time() < get_time() &&
        context_.read_context.has_pending_write(header_, access))) {
     Status committed = co_await replica.wait_for_commit(replica.get_last_position(), deadline_);
     if (committed.ok()) co_return true;

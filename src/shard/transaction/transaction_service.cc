@@ -15,6 +15,28 @@ Task<Result<messages::TransactionAcknowledgement>> acknowledge(Task<Status> oper
   co_return messages::TransactionAcknowledgement();
 }
 
+std::string_view get_state_name(const Transaction& transaction) {
+  if (transaction.is_decision_lost) return "decisionLost";
+  if (transaction.get_state() == Transaction::State::prepared) return "prepared";
+  return transaction.is_active() ? "active" : "committing";
+}
+
+Task<Result<messages::ListTransactionsReply>> list_transactions(TransactionContext& context) {
+  constexpr int max_listed_count = 1000;
+  CO_RETURN_IF_ERROR(context.replica.check_primary());
+  messages::ListTransactionsReply reply;
+  for (const auto& [id, transaction] : context.transactions.get_transactions()) {
+    if (transaction->get_lock_count() == 0) continue;
+    messages::TransactionDescription& description = *reply.add_transactions();
+    description.set_transaction_id(id);
+    description.set_state(std::string(get_state_name(*transaction)));
+    description.set_lock_count(transaction->get_lock_count());
+    description.set_coordinator_name(transaction->coordinator.shard().name());
+    if (reply.transactions_size() == max_listed_count) break;
+  }
+  co_return reply;
+}
+
 }  // namespace
 
 TransactionService::TransactionService(LogContext& log_context, ReadContext& read_context,
@@ -40,6 +62,8 @@ Task<Result<Reply>> TransactionService::serve_statement(const Request& request,
 void TransactionService::register_handlers(rpc::Server& server) {
   server.register_handler(methods::open_snapshot,
                           [this](auto&& /*request*/) { return open_snapshot(context_); });
+  server.register_handler(methods::list_transactions,
+                          [this](auto&& /*request*/) { return list_transactions(context_); });
   server.register_handler(methods::check_absent_name, [this](auto&& request) {
     return acknowledge(check_absent_name(context_, request));
   });

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "shard/transaction/coordinator.h"
+#include "shard/transaction/late_commits.h"
 #include "shard/transaction/participant.h"
 #include "shard/transaction/transaction_keys.h"
 
@@ -21,6 +22,8 @@ class TransactionService {
     return has_records || history_.is_recording() ? apply_entry(mutations, time) : Status();
   }
 
+  const LateCommits& get_late_commits() const { return late_commits_; }
+
   void start_primary_tasks();
   void stop_primary_tasks();
 
@@ -33,6 +36,7 @@ class TransactionService {
   VersionHistory history_;
   TransactionTable transactions_;
   TransactionContext context_;
+  LateCommits late_commits_{context_, transactions_};
   ShardPeers peers_;
   Coordinator coordinator_;
   Participant participant_;

@@ -26,11 +26,18 @@ TransactionTable::TransactionTable(Runtime& runtime, LogContext& context)
     : context_(context),
       added_(runtime),
       prepared_count_(runtime.get_metrics().get_gauge(
-          "waybill_prepared_transactions", "Transactions that await their coordinator.")) {}
+          "waybill_prepared_transactions", "Transactions that await their coordinator.")),
+      lost_decision_count_(runtime.get_metrics().get_gauge(
+          "waybill_lost_transaction_decisions", "Prepared transactions that await an operator.")) {}
 
 TransactionPointer TransactionTable::find_transaction(std::string_view id) const {
   const auto found = transactions_.find(id);
   return found == transactions_.end() ? nullptr : found->second;
+}
+
+Transaction* TransactionTable::find_oldest_prepared() const {
+  // Every holder is a Transaction.
+  return static_cast<Transaction*>(context_.catalog.get_locks().find_oldest_prepared());
 }
 
 const TransactionPointer& TransactionTable::add_transaction(std::string_view id) {
@@ -77,7 +84,13 @@ void TransactionTable::remove_transaction(const Transaction& transaction) {
   end_transaction(transactions_.at(transaction.id));
 }
 
+void TransactionTable::mark_decision_lost(Transaction& transaction) {
+  if (!transaction.has_ended() && !std::exchange(transaction.is_decision_lost, true))
+    lost_decision_count_.add_value(1);
+}
+
 void TransactionTable::end_transaction(TransactionPointer transaction) {
+  if (std::exchange(transaction->is_decision_lost, false)) lost_decision_count_.add_value(-1);
   LockTable& locks = context_.catalog.get_locks();
   locks.end_holder(*transaction);
   discard_writes(*transaction);
@@ -137,6 +150,8 @@ Status TransactionTable::apply_prepared_part(const Mutation& mutation) {
   Transaction& transaction = *add_transaction(id);
   if (part.has_coordinator()) {
     transaction.coordinator = std::move(*part.mutable_coordinator());
+    transaction.preceding_position = {.index = part.preceding_index(),
+                                      .time = HybridTime{part.preceding_time()}};
     locks.mark_prepared(transaction, HybridTime{part.prepare_time()});
     prepared_count_.set_value(static_cast<std::int64_t>(locks.get_prepared_count()));
   }

@@ -33,12 +33,16 @@ struct Transaction : LockTable::Holder {
 
   // The rest is for a prepared one.
   messages::Participant coordinator;
+  // The entry before its first part, once that is applied.
+  replication::LogPosition preceding_position;
   std::uint32_t applied_part_count = 0;
   // Includes the pending entries.
   std::uint32_t logged_part_count = 0;
   // A task of the primary is asking for the decision, or logging it.
   bool is_resolving = false;
   bool is_finishing = false;
+  // Its coordinator's shard has been reset, so an operator decides.
+  bool is_decision_lost = false;
 };
 
 using TransactionPointer = std::shared_ptr<Transaction>;
@@ -54,6 +58,7 @@ class TransactionTable {
   const Transactions& get_transactions() const { return transactions_; }
   // Returns null if there is none.
   TransactionPointer find_transaction(std::string_view id) const;
+  Transaction* find_oldest_prepared() const;
   // For a statement on the primary. Fails with no_such_transaction if the transaction has ended, or
   // has lost its earlier writes.
   Result<TransactionPointer> open_transaction(const messages::SnapshotContext& snapshot);
@@ -61,6 +66,7 @@ class TransactionTable {
   void abort_transaction(std::string_view id);
   // For a transaction that has ended.
   void remove_transaction(const Transaction& transaction);
+  void mark_decision_lost(Transaction& transaction);
 
   // Fails if the write would exceed a limit.
   Status add_write(Transaction& transaction, WriteSet::Write write,
@@ -89,6 +95,7 @@ class TransactionTable {
   std::size_t byte_count_ = 0;
   Condition added_;
   Gauge& prepared_count_;
+  Gauge& lost_decision_count_;
 };
 
 Error make_aborted_error(const LogContext& context);

@@ -19,6 +19,9 @@ TransactionWorkload::TransactionWorkload(Cluster& cluster, Recorder& recorder,
                          {"ledger_drop", 1, &TransactionWorkload::end_generation}}),
       ledgers_(cluster, recorder, random_),
       transfers_(cluster, random_),
+      stream_(cluster, recorder, transfers_, random_),
+      has_stream_(source.draw_switch("transfer_stream", 0.5)),
+      has_backups_(source.draw_switch("transfer_backups", 0.4)),
       tasks_(cluster.get_client_runtime()) {
   source.draw_value("transaction_session_count", session_count_, {2, 4, 6});
   source.draw_value("transaction_attempt_timeout", attempt_timeout_, {50ms, 500ms, 2s});
@@ -37,6 +40,7 @@ Task<> TransactionWorkload::create_collections() {
   const MonotonicTime deadline = runtime.get_deadline_after(recovery_timeout);
   while (runtime.get_monotonic_time() < deadline) {
     const bool is_created = co_await TransferWorkload::create_accounts(client.session);
+    if (is_created && has_stream_) co_await stream_.open();
     if (is_created) co_return;
     co_await sleep_for(runtime, 100ms);
   }
@@ -51,6 +55,8 @@ void TransactionWorkload::start() {
     tasks_.spawn(run_session(transaction_clients_.emplace_back(cluster_, recorder_, policy),
                              clients_.emplace_back(cluster_, recorder_, policy)));
   }
+  tasks_.spawn(stream_.follow_changes());
+  if (has_backups_) tasks_.spawn(run_transfer_backups(cluster_, recorder_, transfers_));
   const RetryPolicy operator_policy = {.attempt_timeout = 2s};
   tasks_.spawn(run_operator(clients_.emplace_back(cluster_, recorder_, operator_policy)));
 }
@@ -149,7 +155,8 @@ Task<bool> TransactionWorkload::read_final_state(TransactionClient& transactions
     recorder_.add_violation("transaction_count", fmt::format("collStats counts {} accounts",
                                                              statistics.get_integer("count")));
   }
-  co_return has_balances&& has_lists&& statistics.is_ok;
+  if (!has_balances || !has_lists || !statistics.is_ok) co_return false;
+  co_return !has_stream_ || co_await stream_.catch_up();
 }
 
 void TransactionWorkload::start_final_check() {
@@ -191,6 +198,16 @@ Task<> TransactionWorkload::check_final_state() {
     }
     co_await sleep_for(runtime, 200ms);
   }
+}
+
+Status TransactionWorkload::add_restored_state(const std::string& directory,
+                                               const backup::Manifest& manifest) {
+  if (!is_enabled_) return {};
+  return add_backup_snapshot(cluster_.get_client_runtime().get_file_system(), directory, manifest,
+                             Duration::zero(), transfers_);
+}
+
+void TransactionWorkload::record_violations() {
   checker::Violations violations = checker::check_isolation(ledgers_.get_history()).value();
   std::ranges::move(checker::check_transfers(transfers_.get_history()),
                     std::back_inserter(violations));

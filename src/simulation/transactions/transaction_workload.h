@@ -4,7 +4,7 @@
 
 #include "simulation/parameter_source.h"
 #include "simulation/transactions/ledger_workload.h"
-#include "simulation/transactions/transfer_workload.h"
+#include "simulation/transactions/transfer_observers.h"
 
 namespace waybill::simulation {
 
@@ -18,11 +18,15 @@ class TransactionWorkload {
   Task<> create_collections();
   void start();
   void stop() { tasks_.cancel_all(); }
-  // After the faults, beside the RecoveryCheck: records the violations, also if a lock still blocks
-  // anything, and then drops the database, whose documents that check does not expect.
+  // After the faults, beside the RecoveryCheck: reads the final state, which no lock may block for
+  // long, and then drops the database, whose documents that check does not expect.
   void start_final_check();
   // Waits for that.
   Task<> finish();
+  // For the result of a roll-forward.
+  Status add_restored_state(const std::string& directory, const backup::Manifest& manifest);
+  // Runs the checkers. Call it last.
+  void record_violations();
 
  private:
   using Command = Task<> (TransactionWorkload::*)(Client& client);
@@ -55,6 +59,9 @@ class TransactionWorkload {
   std::map<std::string, std::string> shard_key_fields_;
   LedgerWorkload ledgers_;
   TransferWorkload transfers_;
+  TransferStream stream_;
+  bool has_stream_;
+  bool has_backups_;
   std::deque<Client> clients_;
   std::deque<TransactionClient> transaction_clients_;
   TaskGroup tasks_;
