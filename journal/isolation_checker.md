@@ -31,8 +31,7 @@ The transfer checker needs no version order, so it also suits backups and stream
 | MongoDB 7.0.34, two shards and two routers, no faults, 4,000 operations; read concern `snapshot` | No anomaly; 654 aborts |
 | The same with read concern `local`, which takes a snapshot per shard | 13 G-single and one G-nonadjacent |
 
-`tests/promises/record_transactions.js` recorded MongoDB's histories. `WAYBILL_TRANSACTION_HISTORY=FILE checker_test --gtest_filter='Recorded*'` checks one.
-`waybill check-history` should take that over when transactions exist.
+`tests/promises/record_transactions.js` recorded MongoDB's histories. `waybill check-history --transactions FILE` checks one.
 
 Copies of a `local` history, with parsing, in CPU seconds of three runs on a loaded host:
 

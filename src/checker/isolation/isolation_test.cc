@@ -3,9 +3,6 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include <cstdlib>
-#include <fstream>
-#include <sstream>
 #include <string>
 #include <utility>
 #include <vector>
@@ -253,20 +250,6 @@ TEST(TransactionHistory, ParsesJsonLines) {
        {"1", R"({"key":1})", R"({"read":[]})", R"({"key":1,"append":7,"read":[]})"}) {
     EXPECT_EQ(parse_transaction_history(prefix + R"("steps":[)" + step + "]}").error().message,
               "line 1: field steps is unknown or has an invalid value");
-  }
-}
-
-// Checks a history from real processes, such as one of tests/promises/record_transactions.js.
-TEST(RecordedTransactions, HaveNoAnomaly) {
-  const char* path = std::getenv("WAYBILL_TRANSACTION_HISTORY");
-  if (path == nullptr) GTEST_SKIP() << "WAYBILL_TRANSACTION_HISTORY names no file";
-  std::ostringstream text;
-  text << std::ifstream(path).rdbuf();
-  const TransactionHistory history = *parse_transaction_history(text.view());
-  ASSERT_FALSE(history.empty()) << path << " is empty or unreadable";
-  const Violations violations = *check_isolation(history);
-  for (const Violation& violation : violations) {
-    ADD_FAILURE() << violation.checker << ": " << violation.description;
   }
 }
 
