@@ -68,7 +68,7 @@ The files describe the code at the time of the decision. [bugs/](bugs) has one w
 - [Validators as part of a collection's metadata](validators.md)
 - [Requests by a shard key other than `_id`](shard_key_lookups.md)
 - [Batches of writes without the shard key](keyless_batches.md)
-- [Transactions: schemas and the commit protocol, not built yet](transactions.md)
+- [Transactions: snapshots and the commit protocol](transactions.md)
 - [Bounding the work of one query](query_work_limits.md)
 - [Where clients cannot be promised more](limits_of_client_promises.md)
 
