@@ -6,6 +6,7 @@
 #include "backup/backup_files.h"
 #include "backup/collection_loader.h"
 #include "backup/shard_losses.h"
+#include "base/bytes.h"
 #include "document/validation.h"
 #include "messages/collection_metadata.h"
 #include "messages/config_methods.h"
@@ -230,6 +231,16 @@ class CollectionRestore {
   CollectionLoader loader_;
 };
 
+// Two roll-forwards to one time may divide the same documents among their files differently.
+std::uint64_t compute_backup_checksum(const Manifest& manifest) {
+  std::uint64_t checksum = manifest.time();
+  for (const CollectionBackup& collection : manifest.collections()) {
+    for (const DocumentFile& file : collection.files())
+      checksum = compute_checksum(file.SerializeAsString(), checksum);
+  }
+  return checksum;
+}
+
 // Returns the record of the interrupted restore, or else a new one.
 Task<Result<RestoreRecord>> load_record(ClusterAccess cluster, const Manifest& manifest,
                                         const std::string& path) {
@@ -237,11 +248,12 @@ Task<Result<RestoreRecord>> load_record(ClusterAccess cluster, const Manifest& m
   if (path.empty()) co_return record;
   CO_ASSIGN_OR_RETURN(const messages::ListShardsReply shards,
                       co_await list_current_shards(cluster));
-  record.set_backup_time(manifest.time());
+  const std::uint64_t checksum = compute_backup_checksum(manifest);
+  record.set_backup_checksum(checksum);
   record.set_config_set_id(shards.config_set_id());
   const Status status = read_record(cluster.runtime.get_file_system(), path, record);
   if (!status.ok() && status.error().code != ErrorCode::not_found) co_return status.error();
-  if (record.backup_time() == manifest.time() && record.config_set_id() == shards.config_set_id())
+  if (record.backup_checksum() == checksum && record.config_set_id() == shards.config_set_id())
     co_return record;
   co_return make_error(ErrorCode::invalid_options,
                        "--progress-file {} belongs to the restore of another backup or into "
@@ -250,7 +262,7 @@ Task<Result<RestoreRecord>> load_record(ClusterAccess cluster, const Manifest& m
 }
 
 // Fails if a collection exists that the recorded restore did not create. Removes from `record` the
-// unfinished collections that have been dropped.
+// collections that have been dropped.
 Task<Status> check_no_conflict(ClusterAccess cluster, const Manifest& manifest,
                                RestoreRecord& record) {
   const messages::ListCollectionsRequest request;
@@ -265,7 +277,6 @@ Task<Status> check_no_conflict(ClusterAccess cluster, const Manifest& manifest,
     const auto recorded = record.collections().find(backup.metadata().incarnation());
     const bool is_recorded =
         recorded != record.collections().end() && recorded->second.name() == name;
-    if (is_recorded && recorded->second.is_finished()) continue;
     if (!summaries.contains(name)) {
       record.mutable_collections()->erase(backup.metadata().incarnation());
       continue;

@@ -136,6 +136,18 @@ describe('interrupted backups and restores', () => {
     assert.ok(!existsSync(progressPath));
   });
 
+  test('a restore loads a finished collection again if it was dropped since', async () => {
+    const database = targetClient.db('tracking');
+    await database.dropDatabase();
+    const job = startProcess(waybillBinary, getRestoreCommand());
+    await waitUntil('the load has begun', () => database.collection('shipments').findOne());
+    await killJob(job);
+    await database.dropDatabase();
+    await runProcess(waybillBinary, getRestoreCommand());
+    assert.deepEqual(await findAll(targetClient, 'shipments'), expected);
+    assert.deepEqual(await findAll(targetClient, 'depots'), [{ _id: 1 }, { _id: 2 }]);
+  });
+
   test('a backup whose cut the members have lost is replaced', async () => {
     await interruptBackup('second');
     const members = await source.getMembers('shard0');
