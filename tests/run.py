@@ -27,6 +27,8 @@ COSTS_PATH = ROOT / "tests/costs.json"
 MAX_JOB_COUNT = 17
 DRIVER_TEST_TIMEOUT_S = 900
 PR_SET_CHILD_SUBREAPER = 36
+# These leave a shard 8% of one CPU. Any other process on that CPU would stall it instead.
+EXCLUSIVE_TESTS = ("limits/overload_refuses_dump_tools.py", "limits/shed_commands_apply_nothing.py")
 
 
 @dataclass
@@ -40,6 +42,8 @@ class Test:
         return self.name.endswith(".js")
 
     def get_reserved_cores(self):
+        if self.name.startswith(EXCLUSIVE_TESTS):
+            return sys.maxsize
         if self.mean_cores is None:
             return 6 if self.is_driver_test() else 4
         return 2 if self.mean_cores < 0.5 else 4 if self.mean_cores < 1.2 else 6
@@ -88,7 +92,9 @@ def run_and_report(test, base_port, is_recording):
 
 def run_tests(tests, core_count, is_recording):
     """Returns the tests that have failed."""
-    pending = sorted(tests, key=lambda test: -test.duration_s)
+    pending = sorted(
+        tests, key=lambda test: (not test.name.startswith(EXCLUSIVE_TESTS), -test.duration_s)
+    )
     free_ports = [20000 + index * regressions.PORTS_PER_JOB for index in range(MAX_JOB_COUNT)]
     running, failed_tests, free_cores = {}, [], core_count
     with ThreadPoolExecutor(MAX_JOB_COUNT) as executor:

@@ -1,6 +1,7 @@
 """Overloads nodes of a Deployment: they share one CPU with a busy loop, under `waybill bench`."""
 
 import contextlib
+import fcntl
 import os
 import subprocess
 import sys
@@ -22,6 +23,8 @@ class Overload:
     """Construct it before the Deployment, whose nodes then start on the other CPUs."""
 
     def __init__(self):
+        # Two overloads on one CPU would stall both shards.
+        fcntl.flock(os.open(__file__, os.O_RDONLY), fcntl.LOCK_EX)
         self.slow_cpu, *other_cpus = sorted(os.sched_getaffinity(0))
         os.sched_setaffinity(0, other_cpus)
 
