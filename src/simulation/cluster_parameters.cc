@@ -11,6 +11,7 @@ void draw_storage_options(ParameterSource& source, node::Settings& settings) {
   DRAW_PARAMETER(source, settings, storage.value_chunk_bytes, 100, 512 * kibibyte, 512 * kibibyte);
   DRAW_PARAMETER(source, settings, storage.min_file_value_bytes, 32, 100, kibibyte);
   DRAW_PARAMETER(source, settings, storage.max_value_file_bytes, 2 * kibibyte, 32 * kibibyte);
+  DRAW_PARAMETER(source, settings, storage.memory_bytes, 0, 1024 * gibibyte);
   DRAW_PARAMETER(source, settings, storage.memtable_page_entries, 2, 8, 64);
   DRAW_PARAMETER(source, settings, storage.standby_cache_interval, 1, 2, 16);
   DRAW_PARAMETER(source, settings, storage.tracked_range_removals, 1, 256);

@@ -29,7 +29,14 @@ enum class ReadMode : std::uint8_t {
   // Blocking, for a scan with CachePolicy::bypass that uses only the keys and the sizes of the
   // values. A value's bytes are unspecified, which saves reading the value files.
   sizes,
+  // Both `sizes` and `memory_only`.
+  sizes_in_memory,
 };
+
+constexpr bool may_block(ReadMode mode) {
+  return mode != ReadMode::memory_only && mode != ReadMode::sizes_in_memory;
+}
+constexpr bool needs_only_sizes(ReadMode mode) { return mode >= ReadMode::sizes; }
 
 // Nullopt stands for a value that was not read.
 using OptionalValues = std::vector<std::optional<Value>>;

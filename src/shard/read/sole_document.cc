@@ -19,7 +19,7 @@ std::optional<std::string> find_sole_applied_key(StoreContext& context, const Sc
     return ++key_count < 2;
   };
   const Status status = context.store.get_snapshot().visit_range(
-      range, storage::Direction::ascending, note_key, storage::ReadMode::memory_only);
+      range, storage::Direction::ascending, note_key, storage::ReadMode::sizes_in_memory);
   if (!status.ok() || key_count > 1) return std::nullopt;
   if (key_count == 1 && schema.get_shard_key_prefix(key) == range.begin) {
     context.shard_key_cache.insert_entry(range.begin, key);

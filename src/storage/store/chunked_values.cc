@@ -81,7 +81,7 @@ class JoiningSnapshot final : public EngineSnapshot {
  private:
   Result<std::string> join_chunks(std::string_view key, std::string_view marker,
                                   ReadMode mode) const {
-    if (mode == ReadMode::memory_only) return Error{ErrorCode::unavailable};
+    if (!may_block(mode)) return Error{ErrorCode::unavailable};
     const auto byte_count = load_big_endian<std::uint64_t>(&marker[marker_prefix.size()]);
     std::string value;
     for (std::uint64_t index = 0; value.size() < byte_count; ++index) {

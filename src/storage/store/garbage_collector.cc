@@ -92,7 +92,10 @@ Task<> GarbageCollector::run_steps(std::shared_ptr<ValueFileEngine> engine) {
       }
     } else {
       backoff.reset();
-      if (step->next != Next::nothing) owner_.request_write_back(step->next == Next::urgent_write);
+      if (step->next != Next::nothing) {
+        WAYBILL_PROBE(runtime_, "values_relocated");
+        owner_.request_write_back(step->next == Next::urgent_write);
+      }
       co_await owner_.memtable_written.wait(runtime_.get_deadline_after(polling_interval));
     }
   }

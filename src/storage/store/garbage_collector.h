@@ -6,11 +6,11 @@
 #include "runtime/task_group.h"
 #include "storage/disk/io_budget.h"
 #include "storage/store/scrubber.h"
+#include "storage/values/options.h"
 
 namespace waybill::storage {
 
 class ValueFileEngine;
-enum class SpacePressure : std::uint8_t;
 
 // Runs the steps of an engine's garbage collection within the I/O budget, and reports its metrics.
 class GarbageCollector {

@@ -47,7 +47,7 @@ Status Snapshot::visit_range(const KeyRange& range, Direction direction, const V
   if (range.begin.empty()) {
     return visit_range({std::string(1, '\0'), range.end}, direction, visitor, mode, policy);
   }
-  CHECK(mode != ReadMode::sizes || policy == CachePolicy::bypass,
+  CHECK(!needs_only_sizes(mode) || policy == CachePolicy::bypass,
         "a scan of sizes has no values to cache");
   if (range.is_empty()) return {};
   if (overrides_) {
@@ -56,12 +56,12 @@ Status Snapshot::visit_range(const KeyRange& range, Direction direction, const V
     };
     return overrides_->changes.visit_merged(range, direction, std::cref(visit_state), visitor);
   }
-  return mode == ReadMode::memory_only ? visit_inline(range, direction, visitor, policy)
-                                       : visit_merged(range, direction, visitor, mode, policy);
+  return may_block(mode) ? visit_merged(range, direction, visitor, mode, policy)
+                         : visit_inline(range, direction, visitor, mode, policy);
 }
 
 Status Snapshot::visit_inline(const KeyRange& range, Direction direction, const Visitor& visitor,
-                              CachePolicy policy) const {
+                              ReadMode mode, CachePolicy policy) const {
   TombstoneLimit limit(store_->options_.max_inline_tombstones);
   absl::InlinedVector<char, 64> last_key;
   const auto visit = [&](std::string_view key, std::string_view value) {
@@ -71,7 +71,7 @@ Status Snapshot::visit_inline(const KeyRange& range, Direction direction, const 
     last_key.assign(key.begin(), key.end());
     return visitor(key, value);
   };
-  Status status = visit_merged(range, direction, std::cref(visit), ReadMode::memory_only, policy);
+  Status status = visit_merged(range, direction, std::cref(visit), mode, policy);
   if (!limit.is_reached()) return status;
   TombstoneSpan span{range, direction};
   if (!last_key.empty()) {

@@ -80,7 +80,7 @@ class Snapshot {
   friend class Store;
 
   Status visit_inline(const KeyRange& range, Direction direction, const Visitor& visitor,
-                      CachePolicy policy) const;
+                      ReadMode mode, CachePolicy policy) const;
   Status visit_merged(const KeyRange& range, Direction direction, const Visitor& visitor,
                       ReadMode mode, CachePolicy policy) const;
 

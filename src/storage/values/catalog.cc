@@ -32,7 +32,7 @@ std::string encode_file_entry(const ValueFile& file) {
   append_little_endian(bytes, file.record_count);
   append_little_endian(bytes, file.index_bytes);
   append_little_endian(bytes, file.dictionary ? file.dictionary->number : FileNumber{0});
-  append_little_endian(bytes, std::uint8_t(file.is_cold));
+  append_little_endian(bytes, file.tier);
   return bytes;
 }
 
@@ -75,7 +75,7 @@ class CatalogLoader {
         .file_bytes = load_little_endian<std::uint32_t>(&bytes[8]),
         .record_count = load_little_endian<std::uint32_t>(&bytes[12]),
         .index_bytes = load_little_endian<std::uint32_t>(&bytes[16]),
-        .is_cold = bytes[24] != 0};
+        .tier = load_little_endian<FileTier>(&bytes[24])};
     ASSIGN_OR_RETURN(catalog_.files[*number],
                      ValueFile::open(directory_, properties, dictionary->second));
     return {};

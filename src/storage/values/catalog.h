@@ -4,7 +4,7 @@
 //
 //   0xFF 0xFF "vd" number  a dictionary
 //   0xFF 0xFF "vf" number  u64 salt, u32 file bytes, u32 record count, u32 index bytes,
-//                          u32 number of the dictionary or zero, u8 is_cold
+//                          u32 number of the dictionary or zero, u8 FileTier
 //   0xFF 0xFF "vh"         u64 tag of the pointers, u8 needs_compaction, the conversion's cursor
 //   0xFF 0xFF "w" number   the file's sample. See WrittenFile.
 //

@@ -63,8 +63,8 @@ Status ValueFileEngine::start_relocation(SpacePressure pressure) {
   const std::scoped_lock lock(mutex_);
   // While an old snapshot keeps the last victims, more copies would only take space.
   const bool may_copy = !is_disk_full || retired_files_.empty();
-  std::vector<FileNumber> victims =
-      estimator_.choose_victims(is_disk_full, may_copy ? usable_bytes / usable_space_divisor : 0);
+  auto [victims, tier] =
+      estimator_.choose_victims(pressure, may_copy ? usable_bytes / usable_space_divisor : 0);
   // The estimator knows the files of a write before state_ does.
   std::erase_if(victims,
                 [&](FileNumber number) { return !state_->catalog.files.contains(number); });
@@ -72,7 +72,7 @@ Status ValueFileEngine::start_relocation(SpacePressure pressure) {
   const bool may_convert = pressure == SpacePressure::none &&
                            (!conversion_.needs_compaction || compacted_end_ == conversion_.cursor);
   if (!victims.empty()) {
-    relocation_ = std::make_unique<Relocation>(directory_, std::move(victims));
+    relocation_ = std::make_unique<Relocation>(directory_, std::move(victims), tier);
   } else if (!conversion_.is_scan_finished() && may_convert) {
     relocation_ = std::make_unique<Relocation>(directory_, conversion_.cursor);
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <utility>
 
 #include "storage/values/relocation.h"
 
@@ -24,6 +25,10 @@ constexpr std::uint64_t small_file_divisor = 8;
 constexpr std::size_t max_victim_count = 16;
 // Merging only the smaller half rewrites a value about once for each factor of 16.
 constexpr std::size_t max_small_file_count = 2 * max_victim_count;
+// The newest live bytes, which may still be updated, are not merged while they are below this part.
+constexpr std::uint64_t unmerged_divisor = 16;
+// Files are interleaved if this part of their sampled keys follow a key of another.
+constexpr std::uint64_t interleaving_divisor = 4;
 // In calls of advance_time.
 constexpr std::uint64_t retry_delay = 60;
 // A node of the map that is half full, and the allocation of a key.
@@ -44,6 +49,7 @@ class GarbageEstimator::Selection {
     if (copied_bytes_ + file.live_bytes > max_copied_bytes_) return;
     if (!numbers_.empty() && (is_closed_ || is_suspect || memory_bytes > max_memory_bytes_)) return;
     numbers_.push_back(file.id.number);
+    lowest_tier_ = std::min(lowest_tier_, file.tier);
     memory_bytes_ = memory_bytes;
     copied_bytes_ += file.live_bytes;
     freed_bytes_ += file.get_garbage_bytes();
@@ -51,12 +57,16 @@ class GarbageEstimator::Selection {
   }
 
   const std::vector<FileNumber>& get_numbers() const { return numbers_; }
+  Victims make_victims(FileTier min_tier) const {
+    return {numbers_, std::max(lowest_tier_, min_tier)};
+  }
   std::uint64_t get_freed_bytes() const { return freed_bytes_; }
 
  private:
   std::uint64_t max_memory_bytes_;
   std::uint64_t max_copied_bytes_;
   std::vector<FileNumber> numbers_;
+  FileTier lowest_tier_ = FileTier::merged;
   std::uint64_t memory_bytes_ = 0;
   std::uint64_t copied_bytes_ = 0;
   std::uint64_t freed_bytes_ = 0;
@@ -132,23 +142,26 @@ bool GarbageEstimator::is_small(const Usage& file) const {
          file.index_bytes < options_.get_max_index_bytes() / small_file_divisor;
 }
 
-std::vector<FileNumber> GarbageEstimator::choose_victims(bool is_disk_full,
-                                                         std::uint64_t max_copied_bytes) const {
+GarbageEstimator::Victims GarbageEstimator::choose_victims(SpacePressure pressure,
+                                                           std::uint64_t max_copied_bytes) {
   Candidates files;
   for (const Usage& file : files_ | std::views::values) {
     if (file.retry_time <= time_ && file.live_bytes <= max_copied_bytes) files.push_back(&file);
   }
   if (files.empty()) return {};
   const Selection selection(options_, max_copied_bytes);
-  std::vector<FileNumber> victims = choose_emptiest_files(files, selection, is_disk_full);
-  if (victims.empty()) victims = choose_requested_files(files, selection);
-  if (victims.empty() && !is_disk_full) victims = choose_small_files(files, selection);
+  Victims victims = choose_emptiest_files(files, selection, pressure == SpacePressure::full);
+  if (victims.numbers.empty()) victims = choose_requested_files(files, selection);
+  if (victims.numbers.empty() && pressure < SpacePressure::full)
+    victims = choose_small_files(files, selection);
+  if (victims.numbers.empty() && pressure == SpacePressure::none)
+    victims = choose_scattered_files(files, selection);
   return victims;
 }
 
-std::vector<FileNumber> GarbageEstimator::choose_emptiest_files(Candidates files,
-                                                                Selection selection,
-                                                                bool is_disk_full) const {
+GarbageEstimator::Victims GarbageEstimator::choose_emptiest_files(Candidates files,
+                                                                  Selection selection,
+                                                                  bool is_disk_full) const {
   double file_bytes = 0;
   for (const Usage* file : files) file_bytes += file->file_bytes;
   std::ranges::stable_sort(files, std::greater(), &Usage::get_garbage_share);
@@ -159,33 +172,67 @@ std::vector<FileNumber> GarbageEstimator::choose_emptiest_files(Candidates files
     const double share = file->get_garbage_share();
     const bool is_needed = double(selection.get_freed_bytes()) < goal_bytes && share > 0 &&
                            share >= min_companion_ratio * emptiest.get_garbage_share();
-    // Values of one age tend to expire together, so the survivors of hot and of cold files stay
-    // apart.
-    const bool is_same_age = file->is_cold == emptiest.is_cold || file->live_bytes == 0;
+    // Values of one age tend to expire together, so the survivors of different tiers stay apart.
+    const bool is_same_age = file->tier == emptiest.tier || file->live_bytes == 0;
     if (is_same_age && (is_needed || share >= nearly_empty_share)) selection.add_file(*file);
   }
   const bool is_worthwhile = excess_bytes > 0 || selection.get_freed_bytes() >=
                                                      options_.max_file_bytes / min_garbage_divisor;
-  return is_worthwhile ? selection.get_numbers() : std::vector<FileNumber>();
+  return is_worthwhile ? selection.make_victims(FileTier::cold) : Victims();
 }
 
-std::vector<FileNumber> GarbageEstimator::choose_requested_files(const Candidates& files,
-                                                                 Selection selection) const {
+GarbageEstimator::Victims GarbageEstimator::choose_requested_files(const Candidates& files,
+                                                                   Selection selection) const {
   for (const Usage* file : files) {
     if (file->id.number <= last_requested_number_) selection.add_file(*file);
   }
-  return selection.get_numbers();
+  return selection.make_victims(FileTier::merged);
 }
 
-std::vector<FileNumber> GarbageEstimator::choose_small_files(Candidates files,
-                                                             Selection selection) const {
+// A file of a write-back has keys from everywhere, so a range has few of its documents in each. A
+// merge of the oldest files puts them together, once in a document's life.
+GarbageEstimator::Victims GarbageEstimator::choose_scattered_files(const Candidates& files,
+                                                                   Selection selection) {
+  std::uint64_t live_bytes = 0;
+  std::uint64_t newer_bytes = 0;
+  std::size_t file_count = 0;
+  for (const Usage* file : files) {
+    live_bytes += file->live_bytes;
+    if (file->tier == FileTier::merged || file->retry_time != 0 || is_small(*file)) continue;
+    if (++file_count <= max_victim_count) {
+      selection.add_file(*file);
+    } else {
+      newer_bytes += file->live_bytes;
+    }
+  }
+  if (newer_bytes <= live_bytes / unmerged_divisor) return {};
+  if (are_interleaved(selection.get_numbers())) return selection.make_victims(FileTier::merged);
+  // They were written in key order. The next start finds that again.
+  for (const FileNumber number : selection.get_numbers()) files_.at(number).tier = FileTier::merged;
+  return {};
+}
+
+bool GarbageEstimator::are_interleaved(std::span<const FileNumber> numbers) const {
+  std::uint64_t key_count = 0;
+  std::uint64_t change_count = 0;
+  FileNumber previous_number = 0;
+  for (const SampledKey& key : keys_ | std::views::values) {
+    if (!std::ranges::binary_search(numbers, key.file_number)) continue;
+    ++key_count;
+    if (std::exchange(previous_number, key.file_number) != key.file_number) ++change_count;
+  }
+  return change_count > std::max<std::uint64_t>(key_count / interleaving_divisor, numbers.size());
+}
+
+GarbageEstimator::Victims GarbageEstimator::choose_small_files(Candidates files,
+                                                               Selection selection) const {
   std::erase_if(files,
                 [&](const Usage* file) { return !is_small(*file) || file->retry_time != 0; });
   if (files.size() < max_small_file_count) return {};
   std::ranges::stable_sort(files, {}, &Usage::live_bytes);
   for (const Usage* file : files) selection.add_file(*file);
   // Rewriting one file alone would repeat without end.
-  return selection.get_numbers().size() > 1 ? selection.get_numbers() : std::vector<FileNumber>();
+  return selection.get_numbers().size() > 1 ? selection.make_victims(FileTier::cold) : Victims();
 }
 
 std::uint64_t GarbageEstimator::sum_garbage_bytes() const {

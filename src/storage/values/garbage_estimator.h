@@ -17,6 +17,12 @@ namespace waybill::storage {
 // the files to collect: what is garbage is decided by reading the pointers.
 class GarbageEstimator {
  public:
+  struct Victims {
+    std::vector<FileNumber> numbers;
+    // Of the files that replace them.
+    FileTier tier = FileTier::cold;
+  };
+
   explicit GarbageEstimator(const ValueFileOptions& options) : options_(options) {}
 
   // `live_sample` has the keys of the file's sample whose pointers still name it.
@@ -35,7 +41,7 @@ class GarbageEstimator {
 
   // Returns the files that should be collected together now, if any. Their live bytes are at most
   // `max_copied_bytes`.
-  std::vector<FileNumber> choose_victims(bool is_disk_full, std::uint64_t max_copied_bytes) const;
+  Victims choose_victims(SpacePressure pressure, std::uint64_t max_copied_bytes);
   // True if more garbage waits to be collected after `victims`.
   bool has_backlog(std::span<const FileNumber> victims) const;
 
@@ -65,11 +71,12 @@ class GarbageEstimator {
   bool is_small(const Usage& file) const;
   // Each chooses from `files`, which are in the order of their numbers.
   using Candidates = std::vector<const Usage*>;
-  std::vector<FileNumber> choose_emptiest_files(Candidates files, Selection selection,
-                                                bool is_disk_full) const;
-  std::vector<FileNumber> choose_requested_files(const Candidates& files,
-                                                 Selection selection) const;
-  std::vector<FileNumber> choose_small_files(Candidates files, Selection selection) const;
+  Victims choose_emptiest_files(Candidates files, Selection selection, bool is_disk_full) const;
+  Victims choose_requested_files(const Candidates& files, Selection selection) const;
+  Victims choose_scattered_files(const Candidates& files, Selection selection);
+  // True if the files' keys alternate, so that a scan changes between them often.
+  bool are_interleaved(std::span<const FileNumber> numbers) const;
+  Victims choose_small_files(Candidates files, Selection selection) const;
 
   ValueFileOptions options_;
   absl::btree_map<FileNumber, Usage> files_;

@@ -7,6 +7,17 @@
 
 namespace waybill::storage {
 
+// How short of space the disk is.
+enum class SpacePressure : std::uint8_t {
+  none,
+  // Nothing that only saves time may take space.
+  low,
+  // Much less garbage is worth collecting.
+  full,
+  // A write-back waits for space, which nothing else may take.
+  exhausted,
+};
+
 struct ValueFileOptions {
   // A smaller value stays in the key engine.
   std::uint64_t min_value_bytes = kibibyte;

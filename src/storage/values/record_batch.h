@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -15,13 +16,20 @@ Result<const ValueFile*> find_value_file(const ValueState& state, const ValuePoi
 // Reads records side by side, and neighbors in a file with one request.
 class RecordBatch {
  public:
+  struct Readahead {
+    // The scan is known to be long.
+    bool is_streaming = false;
+    // Like the batch's own, for the reads that fill the page cache.
+    AlignedMemory* memory = nullptr;
+  };
+
   // `memory` holds the records from read_records until the batch is cleared.
   RecordBatch(const ValueState& state, AlignedMemory& memory) : state_(state), memory_(memory) {}
 
   // Returns the index for decode_value.
   std::size_t add_pointer(const ValuePointer& pointer);
-  // Blocks.
-  void read_records(bool is_direct);
+  // Blocks. With `readahead`, the reads are those of a scan. See ScanReadahead.
+  void read_records(bool is_direct, std::optional<Readahead> readahead = {});
   // Damage fails only the records that it touches. May block.
   Status decode_value(std::size_t index, std::string_view key, std::string& value) const;
   void clear() { records_.clear(); }

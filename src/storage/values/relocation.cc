@@ -33,8 +33,8 @@ std::uint64_t Relocation::bound_memory_bytes(const ValueFileProperties& victim) 
   return victim.index_bytes + victim.record_count * key_overhead_bytes;
 }
 
-Relocation::Relocation(ValueDirectory& directory, std::vector<FileNumber> victims)
-    : directory_(directory), victims_(std::move(victims)) {
+Relocation::Relocation(ValueDirectory& directory, std::vector<FileNumber> victims, FileTier tier)
+    : directory_(directory), victims_(std::move(victims)), tier_(tier) {
   CHECK(!victims_.empty());
   std::ranges::sort(victims_);
 }
@@ -99,7 +99,7 @@ void Relocation::start_copying(std::shared_ptr<const ValueState> state) {
   is_changed_.resize(keys_.size());
   if (!dictionary_) dictionary_ = state_->catalog.find_newest_dictionary();
   writer_.emplace(directory_, ValueFileWriter::Options{.dictionary = dictionary_,
-                                                       .is_cold = true,
+                                                       .tier = tier_,
                                                        .is_direct = state_->has_direct_reads});
 }
 

@@ -32,8 +32,8 @@ class Relocation {
 
   static std::uint64_t bound_memory_bytes(const ValueFileProperties& victim);
 
-  // Collects `victims`.
-  Relocation(ValueDirectory& directory, std::vector<FileNumber> victims);
+  // Collects `victims` into files of `tier`.
+  Relocation(ValueDirectory& directory, std::vector<FileNumber> victims, FileTier tier);
   // Converts keys from `cursor` on.
   Relocation(ValueDirectory& directory, std::string cursor);
 
@@ -73,6 +73,7 @@ class Relocation {
   ValueDirectory& directory_;
   // Sorted.
   std::vector<FileNumber> victims_;
+  FileTier tier_ = FileTier::merged;
   std::optional<std::string> cursor_;
   bool is_gathering_ = true;
   std::uint64_t scanned_bytes_ = 0;

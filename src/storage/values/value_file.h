@@ -5,6 +5,7 @@
 #include <span>
 #include <string>
 
+#include "storage/values/scan_readahead.h"
 #include "storage/values/value_directory.h"
 
 namespace waybill::storage {
@@ -15,14 +16,23 @@ struct Dictionary {
   std::string bytes;
 };
 
+// Stored. A relocation takes values to the same tier or to a later one.
+enum class FileTier : std::uint8_t {
+  // Of a write-back.
+  hot,
+  // Its values have outlived those that were written beside them.
+  cold,
+  // Of a merge of many files in key order, so its keys are near one another.
+  merged,
+};
+
 struct ValueFileProperties {
   ValueFileId id;
   std::uint32_t file_bytes = 0;
   std::uint32_t record_count = 0;
   // Before compression.
   std::uint32_t index_bytes = 0;
-  // A relocation wrote it, so its values have outlived those that were written beside them.
-  bool is_cold = false;
+  FileTier tier = FileTier::hot;
 };
 
 // A complete, synced file that is open for reading.
@@ -43,6 +53,7 @@ struct ValueFile : ValueFileProperties {
   // May be null.
   std::shared_ptr<const Dictionary> dictionary;
   std::unique_ptr<File> file;
+  mutable ScanReadahead readahead{};
 };
 
 // Reads all of a file from the disk, and verifies its checksums. Blocks.

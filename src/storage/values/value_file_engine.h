@@ -13,17 +13,6 @@
 
 namespace waybill::storage {
 
-// How short of space the disk is.
-enum class SpacePressure : std::uint8_t {
-  none,
-  // Nothing that only saves time may take space.
-  low,
-  // Much less garbage is worth collecting.
-  full,
-  // A write-back waits for space, which nothing else may take.
-  exhausted,
-};
-
 struct CollectionStep {
   enum class Next : std::uint8_t {
     // Another step has work to do.

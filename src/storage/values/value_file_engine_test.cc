@@ -445,6 +445,31 @@ TEST(ValueFileEngineTest, OnlyValuesThatResembleOneAnotherGetADictionary) {
   }
 }
 
+TEST(ValueFileEngineTest, OldFilesAreMergedOnceUnlessTheyAreInKeyOrder) {
+  constexpr int batch_count = 100;
+  constexpr int batch_key_count = 8;
+  for (const bool is_ordered : {false, true}) {
+    EngineHost host;
+    host.engine->enable_files();
+    for (int batch = 0; batch < batch_count; ++batch) {
+      Change change;
+      for (int index = 0; index < batch_key_count; ++index) {
+        const int number =
+            is_ordered ? batch * batch_key_count + index : index * batch_count + batch;
+        change.entries[fmt::format("k{:04}", number)] = host.draw_value(large_value_bytes);
+      }
+      ASSERT_TRUE(host.write_change(change).ok());
+      ASSERT_TRUE(host.run_steps().ok());
+    }
+    host.collect_all();
+    EXPECT_EQ(host.engine->get_statistics().collected_file_count, is_ordered ? 0 : 80);
+    ASSERT_TRUE(host.open_engine().ok());
+    for (int count = 0; count < 3; ++count) host.collect_all();
+    EXPECT_EQ(host.engine->get_statistics().collected_file_count, 0);
+    EXPECT_EQ(host.read_model(), host.model);
+  }
+}
+
 TEST(ValueFileEngineTest, SmallFilesAreMerged) {
   EngineHost host;
   host.options.max_file_bytes = mebibyte;

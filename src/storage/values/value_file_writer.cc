@@ -99,7 +99,7 @@ Status ValueFileWriter::finish_file() {
                                        .file_bytes = std::uint32_t(written_bytes_),
                                        .record_count = std::uint32_t(records.size()),
                                        .index_bytes = std::uint32_t(index_.size()),
-                                       .is_cold = options_.is_cold};
+                                       .tier = options_.tier};
   ASSIGN_OR_RETURN(auto file, ValueFile::open(directory_, properties, options_.dictionary));
   files_.push_back({std::move(file), draw_sample(records, properties, index_offset)});
   index_.clear();

@@ -23,7 +23,7 @@ class ValueFileWriter {
   struct Options {
     // May be null.
     std::shared_ptr<const Dictionary> dictionary;
-    bool is_cold = false;
+    FileTier tier = FileTier::hot;
     // Bypasses the page cache, if the file system allows that.
     bool is_direct = false;
     std::size_t write_bytes = value_burst_bytes;

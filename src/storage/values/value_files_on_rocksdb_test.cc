@@ -94,6 +94,8 @@ TEST_F(ValueFilesOnRocksDbTest, EveryReadModeFollowsPointersWithAndWithoutThePag
     EXPECT_TRUE(read_content(*store, ReadMode::blocking) == model);
     EXPECT_TRUE(read_content(*store, ReadMode::streaming) == model);
     const Model sizes = read_content(*store, ReadMode::sizes);
+    // The scans above have loaded the table files' blocks.
+    EXPECT_TRUE(read_content(*store, ReadMode::sizes_in_memory) == sizes);
     std::vector<std::string> keys;
     for (const auto& [key, value] : model) keys.push_back(key);
     const auto pin = *runtime_.run_task(store->pin_keys(keys));

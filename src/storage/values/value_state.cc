@@ -19,6 +19,12 @@ bool is_large(const ValuePointer& pointer) {
   return std::max(pointer.size, pointer.value_bytes) > max_small_value_bytes;
 }
 
+// The key engine needs none of the modes for sizes.
+ReadMode get_key_mode(ReadMode mode) {
+  if (!needs_only_sizes(mode)) return mode;
+  return may_block(mode) ? ReadMode::blocking : ReadMode::memory_only;
+}
+
 // Reads by key call no visitor, so they can share it.
 AlignedMemory& get_thread_memory() {
   thread_local AlignedMemory memory;
@@ -66,7 +72,8 @@ class ScanWindow {
   }
 
   bool visit_entries() {
-    records_.read_records(is_streaming_ || state_.has_direct_reads);
+    records_.read_records(is_streaming_ || state_.has_direct_reads,
+                          {{is_streaming_, &readahead_memory_}});
     std::string_view bytes = bytes_;
     bool is_continued = true;
     for (const Entry& entry : entries_) {
@@ -110,6 +117,7 @@ class ScanWindow {
   // The keys of entries_, each followed by its value unless that is in a file.
   std::string bytes_;
   AlignedMemory memory_;
+  AlignedMemory readahead_memory_;
   RecordBatch records_{state_, memory_};
   std::size_t record_bytes_ = 0;
   std::size_t visited_count_ = 0;
@@ -151,9 +159,9 @@ class ValueSnapshot final : public EngineSnapshot {
   Status visit_range(const KeyRange& range, Direction direction, ReadMode mode,
                      const Visitor& visitor) const override {
     if (state_->catalog.files.empty()) {
-      return state_->keys->visit_range(range, direction, mode, visitor);
+      return state_->keys->visit_range(range, direction, get_key_mode(mode), visitor);
     }
-    if (mode == ReadMode::memory_only || mode == ReadMode::sizes) {
+    if (mode == ReadMode::memory_only || needs_only_sizes(mode)) {
       return visit_unbatched(range, direction, mode, visitor);
     }
     ScanWindow window(*state_, mode, visitor);
@@ -201,14 +209,15 @@ class ValueSnapshot final : public EngineSnapshot {
     const auto visit_entry = [&](std::string_view key, std::string_view stored_bytes) {
       const std::optional<ValuePointer> pointer = state_->decode_pointer(stored_bytes);
       if (!pointer) return visitor(key, stored_bytes);
-      if (mode == ReadMode::sizes) {
+      if (needs_only_sizes(mode)) {
         value.resize(std::max<std::size_t>(value.size(), pointer->value_bytes));
         return visitor(key, std::string_view(value).substr(0, pointer->value_bytes));
       }
       status = read_cached_value(*state_, *pointer, key, value);
       return status.ok() && visitor(key, value);
     };
-    RETURN_IF_ERROR(state_->keys->visit_range(range, direction, mode, std::ref(visit_entry)));
+    RETURN_IF_ERROR(
+        state_->keys->visit_range(range, direction, get_key_mode(mode), std::ref(visit_entry)));
     return status;
   }
 
