@@ -101,6 +101,8 @@ expensive. The generator's vocabulary is small, so real documents may gain less.
   operation, on the busy guest. The first level is now half a memtable. By calculation that costs a store of small documents a tenth more compaction; it was not measured.
 - **That a full disk ends in a refusal soon.** Garbage collection frees what updates replace, so write-backs went on within the ballast while no compaction was allowed, and level 0 grew until
   its alert fired. Compactions now run there while the table files are small beside the ballast.
+- **That keys are short.** With shard keys of 12 KB, the limit of an index ended each file after 43 records, so the samples held every key, and a member took 690 MiB instead of 320. A key above
+  512 bytes now keeps its value in the key engine, and a sample has about 6 KiB.
 - Range statistics read every document only to add up their sizes. A pointer therefore holds its value's size, and `ReadMode::sizes` reads no value file.
 
 ## Other options

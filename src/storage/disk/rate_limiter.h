@@ -12,9 +12,17 @@
 namespace waybill::storage {
 
 // The kinds of maintenance, which get equal shares of a RateLimiter.
-enum class IoConsumer : std::uint8_t { compaction, scrub, checkpoint, migration, scan, backup };
-inline constexpr std::array<std::string_view, 6> io_consumer_names = {
-    "compaction", "scrub", "checkpoint", "migration", "scan", "backup"};
+enum class IoConsumer : std::uint8_t {
+  compaction,
+  scrub,
+  checkpoint,
+  migration,
+  scan,
+  backup,
+  collection
+};
+inline constexpr std::array<std::string_view, 7> io_consumer_names = {
+    "compaction", "scrub", "checkpoint", "migration", "scan", "backup", "collection"};
 
 // A deletion is charged this part of its bytes. It must be several times as fast as the compactions
 // whose inputs it frees.

@@ -88,7 +88,7 @@ Task<> GarbageCollector::run_steps(std::shared_ptr<ValueFileEngine> engine) {
       co_await backoff.wait(runtime_);
     } else if (step->next == Next::step) {
       if (pressure < SpacePressure::full) {
-        co_await owner_.io_budget.acquire_bytes(IoConsumer::compaction, step->io_bytes);
+        co_await owner_.io_budget.acquire_bytes(IoConsumer::collection, step->io_bytes);
       }
     } else {
       backoff.reset();

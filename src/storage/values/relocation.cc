@@ -10,6 +10,9 @@ namespace {
 
 // Its elements of keys_ and pointers_, and those of the batch that commits it.
 constexpr std::uint64_t key_overhead_bytes = 64;
+// A longer key keeps its value. Compactions rewrite the key anyway, and samples hold keys in
+// memory.
+constexpr std::size_t max_key_bytes = 512;
 // A step ends at either limit, so that it delays a stop little and the I/O budget can pace it.
 constexpr std::size_t max_step_key_count = 256;
 constexpr std::uint64_t max_step_bytes = 2 * value_burst_bytes;
@@ -26,7 +29,8 @@ bool belongs_in_file(const ValueFileOptions& options, std::uint64_t pointer_tag,
                      std::string_view key, std::string_view value) {
   // The metadata is read from states whose files may be gone.
   if (key.empty()) return false;
-  return value.size() >= options.min_value_bytes || ValuePointer::decode(pointer_tag, value);
+  return (value.size() >= options.min_value_bytes && key.size() <= max_key_bytes) ||
+         ValuePointer::decode(pointer_tag, value);
 }
 
 std::uint64_t Relocation::bound_memory_bytes(const ValueFileProperties& victim) {

@@ -470,6 +470,23 @@ TEST(ValueFileEngineTest, OldFilesAreMergedOnceUnlessTheyAreInKeyOrder) {
   }
 }
 
+TEST(ValueFileEngineTest, LongKeysDoNotStayInMemory) {
+  for (const std::size_t key_bytes : {500, 12'000}) {
+    EngineHost host;
+    host.options.max_file_bytes = mebibyte;
+    ASSERT_TRUE(host.open_engine().ok());
+    host.engine->enable_files();
+    Change change;
+    for (int number = 0; number < 200; ++number) {
+      change.entries[fmt::format("{:<{}}", number, key_bytes)] = host.draw_value(large_value_bytes);
+    }
+    ASSERT_TRUE(host.write_change(change).ok());
+    host.collect_all();
+    EXPECT_LT(host.engine->get_excess_cache_bytes(), 8 * kibibyte);
+    EXPECT_TRUE(host.read_model() == host.model);
+  }
+}
+
 TEST(ValueFileEngineTest, SmallFilesAreMerged) {
   EngineHost host;
   host.options.max_file_bytes = mebibyte;

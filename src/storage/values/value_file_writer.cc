@@ -6,10 +6,14 @@ namespace waybill::storage {
 namespace {
 
 // The estimate of a half-empty file's live bytes then has a standard error of 6% of the file.
-constexpr std::uint64_t sampled_key_count = 64;
+constexpr std::uint64_t max_sampled_key_count = 64;
+// Samples stay in memory, so one of long keys has fewer.
+constexpr std::uint64_t max_sample_bytes = 6 * kibibyte;
 
 std::string draw_sample(const std::vector<SizedKey>& records, const ValueFileProperties& file,
                         std::uint64_t record_bytes) {
+  const std::uint64_t sampled_key_count = std::clamp<std::uint64_t>(
+      max_sample_bytes * records.size() / file.index_bytes, 1, max_sampled_key_count);
   std::string sample;
   // The salt chooses the first position, so that every byte has the same chance.
   const std::uint64_t phase = file.id.salt % record_bytes;
