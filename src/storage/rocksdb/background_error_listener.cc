@@ -5,6 +5,15 @@
 #include "storage/rocksdb/rocksdb_status.h"
 
 namespace waybill::storage {
+namespace {
+
+bool has_only_current_version(rocksdb::DB& database) {
+  std::uint64_t version_count = 0;
+  database.GetIntProperty(rocksdb::DB::Properties::kNumLiveVersions, &version_count);
+  return version_count == 1;
+}
+
+}  // namespace
 
 void BackgroundErrorListener::OnBackgroundError(rocksdb::BackgroundErrorReason reason,
                                                 rocksdb::Status* status) {
@@ -35,6 +44,7 @@ void BackgroundErrorListener::handle_manifest_error(rocksdb::Status& status) {
 void BackgroundErrorListener::OnCompactionCompleted(rocksdb::DB* /*database*/,
                                                     const rocksdb::CompactionJobInfo& compaction) {
   is_compaction_failing_ = !compaction.status.ok();
+  if (compaction.status.ok()) has_compacted_ = true;
 }
 
 Status BackgroundErrorListener::take_damage() {
@@ -48,6 +58,15 @@ Status BackgroundErrorListener::check_manifest() {
 }
 
 void BackgroundErrorListener::resume_deletions(rocksdb::DB& database) {
+  // If a look-up is the last user of a compaction's inputs, RocksDB deletes them only after the
+  // next compaction, or when a pause of the deletions ends.
+  if (has_compacted_.exchange(false)) {
+    if (!has_only_current_version(database)) {
+      has_compacted_ = true;
+    } else if (database.DisableFileDeletions().ok()) {
+      ++deletion_pause_count_;
+    }
+  }
   for (int count = deletion_pause_count_.exchange(0); count > 0; --count) {
     // It cannot fail.
     database.EnableFileDeletions(/*force=*/false).PermitUncheckedError();

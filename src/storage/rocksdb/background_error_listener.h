@@ -30,7 +30,8 @@ class BackgroundErrorListener final : public rocksdb::EventListener {
   // Fails with io_error once it is unknown whether the MANIFEST holds a record. Only reopening the
   // database tells, so no file is deleted from then on.
   Status check_manifest();
-  // Undoes RocksDB's reaction to each record that found no space. Call it periodically.
+  // Undoes RocksDB's reaction to each record that found no space, and deletes the inputs that a
+  // compaction has left. Call it periodically, never during an ingestion.
   void resume_deletions(rocksdb::DB& database);
 
  private:
@@ -38,6 +39,8 @@ class BackgroundErrorListener final : public rocksdb::EventListener {
 
   TablePolicy& policy_;
   std::atomic<bool> is_compaction_failing_ = false;
+  // Since the last search for obsolete files.
+  std::atomic<bool> has_compacted_ = false;
   // The calls of DB::EnableFileDeletions that are due.
   std::atomic<int> deletion_pause_count_ = 0;
   std::mutex mutex_;

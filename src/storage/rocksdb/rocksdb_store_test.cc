@@ -98,6 +98,37 @@ TEST_F(RocksDbStoreTest, ObsoleteFilesDoNotQueueBehindABacklogOfDeletions) {
   engine->stop_background_work();
 }
 
+TEST_F(RocksDbStoreTest, DeletesTheInputsOfACompactionThatEndsDuringALookUp) {
+  const auto engine = *make_rocksdb_engine_factory().open_engine(directory_, {mebibyte});
+  const std::string value(mebibyte, 'x');
+  std::vector<std::jthread> readers;
+  // The eighth file of level 0 starts a compaction.
+  for (int count = 0; count < 9; ++count) {
+    ASSERT_TRUE(engine->write({.entries = {{"key", value}}}).ok());
+    if (count % 4 != 0) continue;
+    readers.emplace_back([&engine](const std::stop_token& token) {
+      while (!token.stop_requested()) {
+        std::ignore =
+            engine->create_snapshot()->get("key", ReadMode::blocking, CachePolicy::bypass);
+      }
+    });
+  }
+  const auto wait_until = [&](const auto& predicate) {
+    for (int count = 0; count < 3000 && !predicate(); ++count) std::this_thread::sleep_for(10ms);
+    return predicate();
+  };
+  ASSERT_TRUE(wait_until([&] { return engine->run_maintenance(false).level0_file_count < 8; }));
+  readers.clear();
+  EXPECT_TRUE(wait_until([&] {
+    engine->run_maintenance(false);
+    const std::vector<std::string> names = *get_file_system().list_directory(directory_);
+    const auto is_table = [](const std::string& name) { return name.ends_with(".sst"); };
+    // The engine also lists its CURRENT file.
+    return std::ranges::count_if(names, is_table) == std::ssize(engine->list_files()) - 1;
+  }));
+  engine->stop_background_work();
+}
+
 TEST_F(RocksDbStoreTest, InstallReplacesDataCacheAndPinnedKeys) {
   ModelChecker checker(2);
   const auto source = open_store("source");

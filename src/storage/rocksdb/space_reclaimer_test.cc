@@ -15,7 +15,7 @@ class ReclamationTest : public RocksDbStoreTest {
 
   void SetUp() override {
     RocksDbStoreTest::SetUp();
-    store_ = open_store("store", {.range_removal_delay = 1ms});
+    store_ = open_store("store", {.range_removal_delay = 1ms, .min_file_value_bytes = mebibyte});
     std::mt19937_64 random(1);
     for (int index = 0; index < key_count; ++index) {
       std::string value;

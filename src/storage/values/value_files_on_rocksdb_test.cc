@@ -49,9 +49,9 @@ class ValueFilesOnRocksDbTest : public RocksDbStoreTest {
     return files;
   }
 
-  static std::string make_incompressible_value() {
+  static std::string make_incompressible_value(std::uint64_t seed = 0) {
     std::string value;
-    while (value.size() < 8 * kibibyte) append_little_endian(value, compute_checksum(value));
+    while (value.size() < 8 * kibibyte) append_little_endian(value, compute_checksum(value, seed));
     return value;
   }
 
@@ -73,6 +73,28 @@ TEST_F(ValueFilesOnRocksDbTest, ADamagedCommitOfACollectionChangesNoFileIfItsVic
   const Model files = read_directory();
   EXPECT_EQ(open_engine().error().code, ErrorCode::corruption);
   EXPECT_TRUE(read_directory() == files);
+}
+
+TEST_F(ValueFilesOnRocksDbTest, AStoreFreesRemovedValuesWithoutFurtherWrites) {
+  const auto store = open_store("store", {.range_removal_delay = 1ms});
+  const auto count_value_files = [&] {
+    const std::vector<std::string> names =
+        *get_file_system().list_directory(directory_ + "/store/engine-1");
+    return std::ranges::count_if(names,
+                                 [](const std::string& name) { return name.ends_with(".values"); });
+  };
+  WriteBatch removals;
+  for (int number = 0; number < 500; ++number) {
+    put_value(*store, std::to_string(number), make_incompressible_value(number));
+    removals.remove(std::to_string(number));
+  }
+  ASSERT_TRUE(runtime_.run_task(store->flush()).ok());
+  ASSERT_GT(count_value_files(), 0);
+  store->apply(std::move(removals), store->get_applied_position());
+  ASSERT_TRUE(runtime_.run_task(store->flush()).ok());
+  for (int count = 0; count < 60'000 && count_value_files() > 0; ++count)
+    runtime_.run_task(sleep_briefly());
+  EXPECT_EQ(count_value_files(), 0);
 }
 
 TEST_F(ValueFilesOnRocksDbTest, EveryReadModeFollowsPointersWithAndWithoutThePageCache) {
