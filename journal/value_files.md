@@ -103,7 +103,24 @@ expensive. The generator's vocabulary is small, so real documents may gain less.
   its alert fired. Compactions now run there while the table files are small beside the ballast.
 - **That keys are short.** With shard keys of 12 KB, the limit of an index ended each file after 43 records, so the samples held every key, and a member took 690 MiB instead of 320. A key above
   512 bytes now keeps its value in the key engine, and a sample has about 6 KiB.
+- **That RocksDB deletes a compaction's inputs.** If a look-up is their last user, they stay until the next compaction. One of 160 runs of a reclamation test hung that way, because a collection looks keys up
+  just then. The engine now searches for obsolete files after each compaction.
 - Range statistics read every document only to add up their sizes. A pointer therefore holds its value's size, and `ReadMode::sizes` reads no value file.
+
+## Scans
+
+A file is in key order, but its keys come from all ranges, so a range of 32,000 documents has two in each of a terabyte's 16,000 files. Three things limit the disk requests of a scan:
+
+- It collects up to 256 pointers, and reads neighbors in a file with one request, and 32 requests at once.
+- Each file notices when scans read it in order, and then reads up to 64 KiB ahead into the page cache. An index build or a backup reads every file that way.
+- The oldest 16 files are merged in key order once the newer unmerged ones hold a sixteenth of the live bytes. That costs one more copy in a document's life, and keeps documents of one age
+  together, so their files still expire whole. Sorting all cold data would be leveled compaction again. Files whose sampled keys do not alternate, as after a move, are left alone.
+
+## Tests
+
+`ValueFileEngineTest` cuts the power at each file system call of conversions, write-backs, collections, a checkpoint and a start. Deliberate bugs that it or `ValueFilesOnRocksDbTest` catches: no sync of a file,
+unmarked keys, unmarked ranges, a skipped unreadable record, deleting the files of a commit in doubt, deleting a victim under a snapshot, and opening an earlier state without its files. **A missing sync of the
+directory is not caught:** the simulated disk keeps directory operations in order, and the key engine syncs the same directory.
 
 ## Other options
 

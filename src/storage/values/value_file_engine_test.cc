@@ -277,6 +277,8 @@ TEST(ValueFileEngineTest, AFailedWriteKeepsTheFilesOfBothOutcomes) {
     ASSERT_FALSE(host.write_change(host.make_large_puts(7)).ok());
     ASSERT_TRUE(host.run_steps(INT32_MAX, SpacePressure::exhausted).ok());
     EXPECT_EQ(host.read_model(), host.model);
+    // The power loss could otherwise undo a wrong deletion.
+    ASSERT_TRUE(host.get_file_system().sync_directory(directory).ok());
     host.lose_power();
     ASSERT_TRUE(host.open_engine().ok());
     EXPECT_EQ(host.read_model(),
