@@ -8,13 +8,22 @@ recovery, and took 1.9 times the space. The files hold the only copies of users'
 
 ## Results
 
-One run each on a busy 32-core guest, with all nodes on 4 CPUs: `benchmarks/steady_state.js` with 300,000 documents, 8,000 reads/s and 2,000 writes/s.
+`benchmarks/steady_state.js` with 400,000 documents, 4 scans per shipment, and members limited to 195 MiB. These are single runs of two minutes, which turn over only a quarter of the documents.
+CPU time is of all three members, per operation.
 
-| Layout | Disk bytes per write and member | Mean file bytes per document |
-|---|---|---|
-| Leveled compaction | 25,400 | 1,680 |
-| Blob files | 19,800 | 1,870 |
-| Value files | 5,870 | 1,080 |
+| Host and load | Layout | CPU µs | Of that, compactions | Disk bytes per write and member | File bytes per document |
+|---|---|---|---|---|---|
+| A quiet 32-core guest; 16,000 reads/s and 4,000 writes/s offered; three clusters side by side on one disk | Leveled compaction, which served only 14,600/s | 223 | 132 | 24,000 | 1,850 |
+| | Blob files | The run crashed | | | |
+| | **Value files**, before the merge in key order | **117** | **7** | **4,040** | **1,210** |
+| A busy guest, all nodes on 4 CPUs; 300,000 documents, 146 MiB, half that load, 30 s | Leveled compaction | 248 | 162 | 25,400 | 1,680 |
+| | Blob files | 253 | 143 | 19,800 | 1,870 |
+
+Value files missed the latency targets in that run, with a read p99 of 40 ms and a write p99 of 62, and expiry lagged by up to 11 s. Leveled compaction had a p99 of 28 s. The blob files had
+RocksDB's default age cutoff and were not tuned. Not measured: the cached cost of this workload, data of 20 times the memory, moves, rebuilds and restarts.
+
+Scans are the weak side. On the busy guest, and before the merge and the readahead, a scan of every document took 29 µs each against 37, but an index build took 109 against 43. The value
+files' members had a quarter more memory in that run. Twice a member with 146 or 195 MiB exceeded that limit, which is below the documented bound of 256 MiB and more.
 
 ## Where it sits
 
