@@ -247,6 +247,7 @@ SurveyedSet MemberSupervisor::assess_set(const SetSurvey& survey) {
   SurveyedSet set{
       .name = members.name(),
       .removed_names = {members.removed_names().begin(), members.removed_names().end()}};
+  bool has_learner = false;
   for (const replication::Member& member : members.members()) {
     const bool is_absent = !survey.answering_names.contains(member.name());
     const bool is_silent =
@@ -255,14 +256,17 @@ SurveyedSet MemberSupervisor::assess_set(const SetSurvey& survey) {
     // Without a primary, nothing shows that the member is alive, nor confirms that it is dead.
     const bool is_expired =
         record_absence(member.name(), is_absent && (is_silent || !survey.primary));
-    set.members.push_back(
-        {messages::make_member_record(member), is_absent, is_expired && is_silent});
+    const bool is_dead = is_expired && is_silent;
+    // The next change of the members removes a dead learner.
+    has_learner |= member.is_learner() && !is_dead;
+    if (!member.is_learner())
+      set.members.push_back({messages::make_member_record(member), is_absent, is_dead});
   }
   set.accepts_replacement =
-      survey.primary && std::cmp_equal(members.members_size(), replication::expected_voter_count) &&
-      replication::count_voters(members) == replication::expected_voter_count &&
-      std::ranges::count(context_.catalog.cluster.replacements(), set.name,
-                         &Replacement::set_name) == 0;
+      survey.primary && std::ranges::count(context_.catalog.cluster.replacements(), set.name,
+                                           &Replacement::set_name) == 0;
+  if (has_learner || set.members.size() != replication::expected_voter_count)
+    set.unfinished_change = replication::describe_voter_repair(members);
   return set;
 }
 

@@ -96,6 +96,11 @@ ReplacementPlan plan_replacements(const std::vector<SurveyedSet>& sets,
       return member.is_dead && !plan.outage_member_names.contains(member.node.name());
     });
     if (dead == set.members.end() || !set.accepts_replacement) continue;
+    if (!set.unfinished_change.empty()) {
+      plan.obstacles.push_back(fmt::format("no spare replaces {} during a change of its set; {}",
+                                           dead->node.name(), set.unfinished_change));
+      continue;
+    }
     if (plan.replacements.size() >= max_count) break;
     std::optional<ShardMember> spare = take_spare(set, dead->node, spares);
     if (!spare) {

@@ -22,8 +22,10 @@ struct SurveyedMember {
 struct SurveyedSet {
   std::string name;
   std::vector<SurveyedMember> members;
-  // It has a primary and three members, and no replacement is running.
+  // It has a primary, and no Replacement.
   bool accepts_replacement = false;
+  // If an operator or a lost config service has begun a change of the members: how to finish it.
+  std::string unfinished_change;
   // Spares that have these names cannot join it.
   std::set<std::string> removed_names;
 };

@@ -77,6 +77,13 @@ TEST_F(ReplacementPolicyTest, NeedsTheTimeoutAPrimaryAndANewName) {
   EXPECT_THAT(choose_spares({"a", "a", "a"}), ElementsAre("s1-a>a1"));
 }
 
+TEST_F(ReplacementPolicyTest, SaysHowToFinishAnotherChangeOfTheMembers) {
+  kill_member(0, 0);
+  sets_[0].unfinished_change = "repeat replace-member";
+  EXPECT_THAT(choose_spares({"a"}), IsEmpty());
+  EXPECT_THAT(plan_.obstacles, ElementsAre(HasSubstr("repeat replace-member")));
+}
+
 TEST_F(ReplacementPolicyTest, LimitsConcurrentReplacementsAndUsesEachSpareOnce) {
   for (std::size_t index = 0; index < 3; ++index) kill_member(index, 0);
   EXPECT_THAT(choose_spares({"a", "a", "a"}, 2), ElementsAre("s0-a>a0", "s1-a>a1"));
