@@ -50,4 +50,10 @@ other disks return as they were before t. Every disk and every process is then i
 algorithm that is a function of these states can refuse in one and serve in the other. Only the client knows. The same holds for a last batch that is erased without a trace.
 
 The window is 2 s while the config service has a primary that reaches the shard. An unreachable router is treated as a dead one, because routers are not registered and may be gone for good.
-The config service has no such witness of its own beyond its third member; each shard logs its catalog's version within 100 ms. `docs/guarantees.md` states this as an assumption.
+`docs/guarantees.md` states this as an assumption.
+
+## The config service's own disks
+
+Its witnesses are its third member and the shards, which log the catalog's version within 100 ms and refute a catalog that lacks it. A change that no shard has logged can still vanish while the router that acknowledged it
+runs, so that case is decidable and is not decided. Such a change has had no effect on a shard. Closing it needs a commit position in the replies to catalog commands, and would make every rollback of the config service wait for
+`accept-loss` before the shards can refute it. It is not built.
