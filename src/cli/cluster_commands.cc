@@ -70,6 +70,7 @@ void register_cluster_commands(CLI::App& app, int& exit_code) {
   register_status_command(commands);
   register_repair_commands(commands);
   register_accept_loss_command(commands);
+  register_zone_commands(commands);
 }
 
 }  // namespace waybill::cli

@@ -17,7 +17,11 @@ struct ClusterArguments {
   std::string uri;
   cluster::StartOptions start;
   std::string name;
+  std::vector<std::string> names;
+  std::vector<std::string> failure_domains;
   std::string replacement;
+  std::string successor_name;
+  std::string kept_name;
   std::string backup_directory;
   std::vector<std::string> shards;
   std::vector<std::string> discarded_collections;
@@ -66,5 +70,6 @@ void register_lifecycle_commands(ClusterCommands& commands);
 void register_status_command(ClusterCommands& commands);
 void register_repair_commands(ClusterCommands& commands);
 void register_accept_loss_command(ClusterCommands& commands);
+void register_zone_commands(ClusterCommands& commands);
 
 }  // namespace waybill::cli

@@ -120,7 +120,9 @@ Status recover_config(const ClusterArguments& arguments) {
 }
 
 Status step_down(const ClusterArguments& arguments) {
-  return run_on_replica_set(arguments, &Administrator::step_down);
+  return run_on_replica_set(arguments, [&](Administrator& administrator, const auto& replica_set) {
+    return administrator.step_down(replica_set, arguments.successor_name);
+  });
 }
 
 Status replace_member(const ClusterArguments& arguments) {
@@ -191,6 +193,8 @@ void register_repair_commands(ClusterCommands& commands) {
       "step-down", "Make a primary hand its leadership to a follower", step_down);
   add_target_options(transfer, commands.get_arguments().target);
   commands.add_name(transfer, "A shard, or 'config'");
+  transfer.add_option("--to", commands.get_arguments().successor_name, "The next primary")
+      ->type_name("NAME");
 
   CLI::App& replace = commands.add_command(
       "replace-member", "Replace a member with a new one at a new address", replace_member);

@@ -18,6 +18,7 @@ constexpr Duration operation_timeout = 30s;
 constexpr Duration member_start_timeout = 10s;
 constexpr Duration progress_interval = 5s;
 constexpr Duration poll_interval = 100ms;
+constexpr int max_transfer_attempt_count = 5;
 
 Result<rpc::Peer> find_peer(const replication::ReplicaSet& replica_set, const std::string& name) {
   const replication::Member* member = replication::find_member(replica_set, name);
@@ -128,6 +129,22 @@ std::vector<node::MemberReport> Administrator::query_members(
     std::vector<replication::ReplicaSet> replica_sets) {
   return runtime_.run_task(node::query_members(runtime_, client_, std::move(replica_sets),
                                                runtime_.get_deadline_after(node::status_timeout)));
+}
+
+Result<std::vector<node::MemberReport>> Administrator::query_cluster() {
+  messages::ListShardsRequest request;
+  request.set_is_linearizable(true);
+  replication::ReplicaSetClient& config = observer_.get_config_client();
+  ASSIGN_OR_RETURN(const messages::ListShardsReply list,
+                   runtime_.run_task(config.call_primary_idempotent(
+                       messages::config_methods::list_shards, request,
+                       runtime_.get_deadline_after(progress_interval))));
+  std::vector replica_sets{config.get_replica_set()};
+  std::ranges::transform(list.shards(), std::back_inserter(replica_sets),
+                         messages::make_replica_set);
+  std::vector<node::MemberReport> reports = query_members(replica_sets);
+  if (node::adopt_reported_members(replica_sets, reports)) reports = query_members(replica_sets);
+  return reports;
 }
 
 std::vector<node::Problem> Administrator::find_problems(
@@ -373,11 +390,32 @@ Result<node::MemberReport> Administrator::query_successor(
                     added.name(), id, replica_set.name(), replica_set.id());
 }
 
-Status Administrator::step_down(const replication::ReplicaSet& replica_set) {
+Status Administrator::step_down(const replication::ReplicaSet& replica_set,
+                                const std::string& successor_name) {
   replication::ReplicaSetClient members(runtime_, client_, replica_set);
-  return discard_value(
-      runtime_.run_task(members.call_primary(replication::step_down_method, replication::Empty(),
-                                             runtime_.get_deadline_after(operation_timeout))));
+  const MonotonicTime deadline = runtime_.get_deadline_after(operation_timeout);
+  if (successor_name.empty()) {
+    return discard_value(runtime_.run_task(
+        members.call_primary(replication::step_down_method, replication::Empty(), deadline)));
+  }
+  RETURN_IF_ERROR(find_peer(replica_set, successor_name));
+  Status status;
+  // A follower's sync or its election may be late once, and the term may change meanwhile.
+  for (int attempt_count = 0; attempt_count < max_transfer_attempt_count; ++attempt_count) {
+    // Only the primary answers this.
+    RETURN_IF_ERROR(runtime_.run_task(
+        members.call_primary_idempotent(replication::get_log_time_method, {}, deadline)));
+    ASSIGN_OR_RETURN(const replication::MemberStatus primary,
+                     runtime_.run_task(members.call_primary_idempotent(
+                         replication::get_status_method, {}, deadline)));
+    replication::TransferRequest request;
+    request.set_term(primary.term());
+    request.set_successor_name(successor_name);
+    status = discard_value(runtime_.run_task(members.call_primary_idempotent(
+        replication::transfer_leadership_method, request, deadline)));
+    if (status.ok() || status.error().code != ErrorCode::operation_failed) break;
+  }
+  return status;
 }
 
 Status Administrator::replace_member(const replication::ReplicaSet& replica_set,

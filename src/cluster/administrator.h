@@ -32,6 +32,8 @@ class Administrator {
   node::ClusterObserver& get_observer() { return observer_; }
 
   std::vector<node::MemberReport> query_members(std::vector<replication::ReplicaSet> replica_sets);
+  // Asks the members of the config service and of every shard that its primary lists.
+  Result<std::vector<node::MemberReport>> query_cluster();
   // Compares `reports` with the catalog of a config member that has answered.
   std::vector<node::Problem> find_problems(const std::vector<node::MemberReport>& reports);
   // Returns the config set or the registered shard that has this name or a member with this name.
@@ -55,8 +57,15 @@ class Administrator {
   // `member_name` is a member of `replica_set`. Refuses a member on which it would have no effect,
   // and waits for the election if enough members can then vote.
   Status trust_disk(const replication::ReplicaSet& replica_set, const std::string& member_name);
-  // Makes the set's primary hand its leadership to a follower.
-  Status step_down(const replication::ReplicaSet& replica_set);
+  // Makes the set's primary hand its leadership to `successor_name`, or if that is empty to any
+  // follower.
+  Status step_down(const replication::ReplicaSet& replica_set, const std::string& successor_name);
+  // Fails unless `name` is the only member of the set that runs.
+  Result<replication::MemberStatus> query_sole_survivor(const replication::ReplicaSet& replica_set,
+                                                        const std::string& name);
+  // Makes that survivor and the running, empty members `added` the set, and retires the others.
+  Status force_members(const replication::ReplicaSet& replica_set, const std::string& kept_name,
+                       const replication::ReplicaSet& added);
   // Adds the running member `added`, waits until it has caught up, and removes `removed_name`.
   // Unless `allows_shared_domain`, refuses a member in the failure domain of one that remains.
   // If `removed_name` is the name of the set, which must lack a voter, it removes no member.
@@ -77,6 +86,8 @@ class Administrator {
   Status send_registration(const replication::ReplicaSet& shard,
                            const messages::ListShardsReply& list,
                            messages::AddShardRequest request);
+  // Fails if the election that force_members has begun cannot finish.
+  Status print_forced_progress(const replication::ReplicaSet& members);
   Status wait_for_election(const replication::ReplicaSet& replica_set);
   // Fails unless `added` runs as a member of `replica_set`, or with an empty disk for it.
   Result<node::MemberReport> query_successor(const replication::ReplicaSet& replica_set,

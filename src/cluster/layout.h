@@ -27,7 +27,7 @@ struct NodeLayout {
   std::string replaced_name;
   // It starts as a spare. `role` and `set_name` follow the assignment in its data directory.
   bool is_spare = false;
-  // A spare has replaced it, so only start-node starts it.
+  // A spare or force-members has replaced it, so only start-node starts it.
   bool is_retired = false;
 };
 

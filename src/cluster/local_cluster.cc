@@ -73,15 +73,16 @@ Status add_spares(Layout& layout, std::size_t spare_count) {
   return {};
 }
 
-bool has_spares(const Layout& layout) {
-  return std::ranges::any_of(layout.nodes, &NodeLayout::is_spare);
+bool may_have_retired_nodes(const Layout& layout) {
+  return std::ranges::any_of(
+      layout.nodes, [](const NodeLayout& node) { return node.is_spare || node.is_retired; });
 }
 
 // `reports` are of all members of `layout`.
 std::set<std::string> list_retired_names(const Layout& layout,
                                          const std::vector<node::MemberReport>& reports) {
   std::set<std::string> names;
-  if (!has_spares(layout)) return names;
+  if (!may_have_retired_nodes(layout)) return names;
   std::vector<replication::ReplicaSet> sets = layout.get_replica_sets();
   node::adopt_reported_members(sets, reports);
   for (const node::MemberReport& report : reports) {
@@ -109,6 +110,14 @@ std::optional<std::string> find_shape_conflict(const Layout& layout, const Start
   return std::nullopt;
 }
 
+// The port makes the name unique for the cluster's lifetime.
+NodeLayout make_successor(const Layout& layout, const NodeLayout& peer, std::string replaced_name) {
+  return {.name = fmt::format("{}-{}", peer.set_name, layout.next_port),
+          .role = peer.role,
+          .set_name = peer.set_name,
+          .replaced_name = std::move(replaced_name)};
+}
+
 // Returns the node of an interrupted replacement of `removed`, or else adds a node to `layout`.
 Result<NodeLayout> find_or_add_replacement(Layout& layout, const NodeLayout& removed) {
   for (const NodeLayout& node : layout.nodes) {
@@ -118,12 +127,8 @@ Result<NodeLayout> find_or_add_replacement(Layout& layout, const NodeLayout& rem
                       "the replacement of {0} by {1} is unfinished; run 'replace-member {0}' first",
                       node.replaced_name, node.name);
   }
-  // The port makes the name unique for the cluster's lifetime.
-  const NodeLayout added{.name = fmt::format("{}-{}", removed.set_name, layout.next_port),
-                         .role = removed.role,
-                         .set_name = removed.set_name,
-                         .replaced_name = removed.name};
-  ASSIGN_OR_RETURN(const auto nodes, layout.add_nodes({added}));
+  ASSIGN_OR_RETURN(const auto nodes,
+                   layout.add_nodes({make_successor(layout, removed, removed.name)}));
   return nodes.front();
 }
 
@@ -223,12 +228,13 @@ Status LocalCluster::start_and_register(const std::vector<NodeLayout>& nodes) {
 
 std::vector<replication::ReplicaSet> LocalCluster::list_current_sets() {
   std::vector<replication::ReplicaSet> sets = layout_.get_replica_sets();
-  if (has_spares(layout_)) node::adopt_reported_members(sets, administrator_->query_members(sets));
+  if (may_have_retired_nodes(layout_))
+    node::adopt_reported_members(sets, administrator_->query_members(sets));
   return sets;
 }
 
 Status LocalCluster::record_retirements() {
-  if (!has_spares(layout_)) return {};
+  if (!may_have_retired_nodes(layout_)) return {};
   const std::set<std::string> names =
       list_retired_names(layout_, administrator_->query_members(layout_.get_replica_sets()));
   return update_layout([&] {
@@ -411,6 +417,44 @@ Result<NodeLayout> LocalCluster::replace_member(const std::string& name) {
     return Status();
   }));
   return added;
+}
+
+Status LocalCluster::force_members(const replication::ReplicaSet& replica_set,
+                                   const std::string& kept_name) {
+  ASSIGN_OR_RETURN(const NodeLayout kept, layout_.find_node(kept_name));
+  // The new members name the set as what they replace, so that a repeat finds them.
+  const auto is_added = [&](const NodeLayout& node) { return node.replaced_name == kept.set_name; };
+  std::vector<NodeLayout> added;
+  RETURN_IF_ERROR(update_layout([&]() -> Status {
+    while (std::ranges::count_if(layout_.nodes, is_added) + 1 < members_per_set) {
+      RETURN_IF_ERROR(layout_.add_nodes({make_successor(layout_, kept, kept.set_name)}));
+    }
+    std::ranges::copy_if(layout_.nodes, std::back_inserter(added), is_added);
+    return check_host(get_runtime(), layout_, added);
+  }));
+  RETURN_IF_ERROR(start_nodes(get_runtime(), layout_, added));
+  replication::ReplicaSet former = replica_set;
+  auto& members = *former.mutable_members();
+  members.erase(std::remove_if(members.begin(), members.end(),
+                               [&](const replication::Member& member) {
+                                 return is_added(*layout_.find_node(member.name()));
+                               }),
+                members.end());
+  replication::ReplicaSet added_set;
+  for (const NodeLayout& node : added) {
+    replication::Member& member = *added_set.add_members();
+    member.set_name(node.name);
+    member.set_address(node.get_address());
+  }
+  RETURN_IF_ERROR(administrator_->force_members(former, kept_name, added_set));
+  return update_layout([&] {
+    for (NodeLayout& node : layout_.nodes) {
+      if (node.set_name != kept.set_name || node.name == kept_name) continue;
+      node.is_retired = !is_added(node);
+      node.replaced_name.clear();
+    }
+    return Status();
+  });
 }
 
 }  // namespace waybill::cluster

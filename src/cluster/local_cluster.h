@@ -59,6 +59,8 @@ class LocalCluster {
   // Replaces a member with a new one on new ports, and returns that one. Resumes an interrupted
   // replacement of the same member.
   Result<NodeLayout> replace_member(const std::string& name);
+  // Calls Administrator::force_members with two new members. The lost ones keep their data.
+  Status force_members(const replication::ReplicaSet& replica_set, const std::string& kept_name);
 
  private:
   LocalCluster(Layout layout, std::unique_ptr<Administrator> administrator)

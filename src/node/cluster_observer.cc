@@ -91,7 +91,7 @@ Task<std::string> ClusterObserver::describe_members() {
   co_return builder.end_nested().finish();
 }
 
-Task<Result<std::string>> ClusterObserver::describe_routers() {
+Task<Result<std::map<std::string, bool>>> ClusterObserver::list_routers() {
   namespace relay = messages::router_relay;
   messages::BroadcastRequest request;
   request.mutable_instruction()->set_id(runtime_.generate_random() | 1);
@@ -102,6 +102,11 @@ Task<Result<std::string>> ClusterObserver::describe_routers() {
   // The former process of a restarted router stays listed for a while, without answering.
   std::map<std::string, bool> answers;
   for (const auto& answer : reply.answers()) answers[answer.router_name()] |= answer.has_answered();
+  co_return answers;
+}
+
+Task<Result<std::string>> ClusterObserver::describe_routers() {
+  CO_ASSIGN_OR_RETURN(const auto answers, co_await list_routers());
   document::Builder builder;
   builder.begin_array("routers");
   for (const auto& [name, has_answered] : answers) {

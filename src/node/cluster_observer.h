@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -25,7 +26,9 @@ class ClusterObserver {
   Task<std::string> describe_members();
   // Asks the config primary among `reports`. Returns an empty list if none answers.
   Task<messages::ListSparesReply> list_spares(const std::vector<MemberReport>& reports);
-  // Returns a BSON document whose `routers` are those that have lately polled a config member.
+  // Returns the routers that have lately polled a config member, and whether each answers.
+  Task<Result<std::map<std::string, bool>>> list_routers();
+  // Returns them as `routers` in a BSON document.
   Task<Result<std::string>> describe_routers();
 
   replication::ReplicaSetClient& get_config_client() { return config_client_; }

@@ -29,6 +29,34 @@ std::string describe_state(const MemberReport& report) {
                      waiting_for.empty() ? "" : ", waiting for " + waiting_for);
 }
 
+// For a set that cannot elect a primary until an absent member returns.
+std::string describe_way_out(Reports members) {
+  std::vector<std::string> absent_names;
+  std::vector<std::string> recovering_names;
+  std::string running_name;
+  for (const MemberReport& member : members) {
+    if (!member.status.ok()) {
+      absent_names.push_back(member.peer.name);
+      continue;
+    }
+    running_name = member.peer.name;
+    if (member.status->is_recovering()) recovering_names.push_back(member.peer.name);
+  }
+  if (members.size() != replication::expected_voter_count) return {};
+  if (absent_names.size() == 2) {
+    return fmt::format(
+        "; start {}, or if both are gone for good, run 'waybill cluster force-members {} --keep "
+        "{}'",
+        fmt::join(absent_names, " and "), members.front().set_name, running_name);
+  }
+  if (absent_names.size() != 1 || recovering_names.empty()) return {};
+  return fmt::format(
+      "; start {}, or if {} only rebooted and kept the same disk, run 'waybill cluster trust-disk "
+      "{}', which then loses nothing",
+      absent_names.front(), fmt::join(recovering_names, " and "),
+      fmt::join(recovering_names, "' and 'waybill cluster trust-disk "));
+}
+
 // A fourth voter is normal for a moment during a replacement.
 void check_voter_count(const replication::ReplicaSet& replica_set, std::vector<Problem>& problems) {
   const std::size_t voter_count = replication::count_voters(replica_set);
@@ -46,7 +74,7 @@ void check_set(Reports members, std::optional<std::uint64_t> expected_id,
   const auto primary = std::ranges::find_if(
       members, [](const MemberReport& member) { return has_state(member, "primary"); });
   if (primary == members.end()) {
-    problems.push_back({true, set_name + " has no primary"});
+    problems.push_back({true, set_name + " has no primary" + describe_way_out(members)});
   } else if (expected_id == 0) {
     problems.push_back({true, fmt::format("the config service has not confirmed the identity of "
                                           "{}; if that lasts, see the config primary's log",

@@ -113,6 +113,9 @@ std::vector<Setting> list_balancer_settings(config::BalancerOptions& options) {
       {"balancer_primary_interval_ms", &options.primary_round_interval,
        "How often the balancer checks that primaries are spread evenly over hosts; 0 disables "
        "that"},
+      {"primary_domains", &options.primary_domains,
+       "Failure domains, best first; each set's primary moves to the first that has a healthy "
+       "member"},
   };
 }
 

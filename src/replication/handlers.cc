@@ -27,6 +27,11 @@ Task<Result<Empty>> serve_trust_disk(Replica& replica, const Empty& /*request*/)
   co_return Empty();
 }
 
+Task<Result<Empty>> serve_forced_members(Replica& replica, const ReplicaSet& members) {
+  CO_RETURN_IF_ERROR(co_await replica.force_members(members));
+  co_return Empty();
+}
+
 Task<Result<Empty>> serve_retirement(Consensus& consensus, const RetireRequest& request) {
   CO_RETURN_IF_ERROR(co_await consensus.retire(request.set_id()));
   co_return Empty();
@@ -150,6 +155,13 @@ Task<Result<FollowerReport>> serve_heartbeat(LocalMember& member, const Heartbea
     member.get_repair().observe_primary({heartbeat.primary_name(), heartbeat.primary_address()});
   }
   CO_RETURN_IF_ERROR(check_started(member));
+  const Core& core = member.get_consensus().get_core();
+  // Without its members, the heartbeat is of a term that this member knows.
+  if ((heartbeat.has_members() || Term{heartbeat.term()} < core.get_term()) &&
+      core.is_expelled(heartbeat.primary_name(), heartbeat.members())) {
+    co_return make_error(ErrorCode::node_not_found, "force-members has removed {}",
+                         heartbeat.primary_name());
+  }
   co_return member.get_consensus().handle_heartbeat(heartbeat);
 }
 
@@ -227,6 +239,7 @@ void bind_handler(rpc::Server& server, rpc::Method<Request, Reply> method, Targe
 void register_handlers(rpc::Server& server, Replica& replica, LocalMember& member) {
   bind_handler(server, get_status_method, replica, serve_status);
   bind_handler(server, trust_disk_method, replica, serve_trust_disk);
+  bind_handler(server, force_members_method, replica, serve_forced_members);
   bind_handler(server, retire_method, member.get_consensus(), serve_retirement);
   bind_handler(server, step_down_method, replica, serve_step_down);
   bind_handler(server, transfer_leadership_method, member, serve_transfer);

@@ -37,6 +37,13 @@ inline bool records_removals(const ReplicaSet& replica_set) {
   return replica_set.version() == 0 || !replica_set.removed_names().empty();
 }
 
+// force-members raises the version to the next multiple of this, above every change that the lost
+// members may have committed.
+inline constexpr std::uint64_t generation_version_step = std::uint64_t{1} << 32;
+inline std::uint64_t get_generation(const ReplicaSet& replica_set) {
+  return replica_set.version() / generation_version_step;
+}
+
 // Only an operator's consent to a loss is missing for the member's election.
 inline bool awaits_consent(const MemberStatus& status) {
   return status.lost_index() > 0 || !status.lost_member_names().empty() ||

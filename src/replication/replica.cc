@@ -251,6 +251,61 @@ Task<Status> Replica::trust_disk() {
   co_return Status();
 }
 
+Task<Status> Replica::force_members(ReplicaSet members) {
+  Consensus& consensus = member_->get_consensus();
+  const MemberContext& context = member_->get_context();
+  const Core& core = consensus.get_core();
+  if (!context.is_started) co_return consensus.make_refusal(ErrorCode::recovering, "is starting");
+  CO_RETURN_IF_ERROR(validate_replica_set(members));
+  if (count_voters(members) != expected_voter_count || !is_voter(members, context.name)) {
+    co_return make_error(ErrorCode::invalid_replica_set_config,
+                         "the set needs {} and {} new members", context.name,
+                         expected_voter_count - 1);
+  }
+  if (consensus.get_set_id() == 0 || core.has_been_removed() || context.damage) {
+    co_return make_error(ErrorCode::illegal_operation, "{} is empty, damaged or has been removed",
+                         context.name);
+  }
+  if (replication::get_cluster_version(core.get_members()) < ClusterVersion::release_0_3) {
+    co_return make_error(ErrorCode::illegal_operation,
+                         "force-members needs a finalized upgrade; start empty members at the "
+                         "lost ones' addresses instead");
+  }
+  const auto is_current = [&](const Member& member) {
+    return is_voter(core.get_members(), member.name());
+  };
+  const bool is_repeat =
+      get_generation(core.get_members()) > 0 && std::ranges::all_of(members.members(), is_current);
+  const bool has_primary = consensus.is_primary() || !consensus.get_primary_name().empty();
+  if (is_repeat && has_primary) co_return Status();
+  for (const Member& member : members.members()) {
+    if (is_repeat || member.name() == context.name ||
+        (!is_current(member) && !is_removed(core.get_members(), member.name()))) {
+      continue;
+    }
+    co_return make_error(ErrorCode::invalid_replica_set_config,
+                         "{} is or was a member; a new one needs a new name", member.name());
+  }
+  // A primary that has just lost its quorum steps down within this time.
+  const MonotonicTime deadline = context.runtime.get_deadline_after(
+      2 * context.options.idle_heartbeat_interval + 5 * context.options.election_timeout);
+  while (consensus.is_primary() || !consensus.get_primary_name().empty()) {
+    if (context.runtime.get_monotonic_time() >= deadline) {
+      co_return make_error(ErrorCode::illegal_operation, "{} has a primary; use replace-member",
+                           members.name());
+    }
+    co_await sleep_for(context.runtime, context.options.get_heartbeat_interval());
+  }
+  if (!is_repeat) {
+    members.set_id(consensus.get_set_id());
+    members.set_version((get_generation(core.get_members()) + 1) * generation_version_step);
+    consensus.run_step([&](Core& changed) { changed.learn_members(members); });
+  }
+  WAYBILL_LOG(context.runtime, warning, "members_forced", "version={}",
+              core.get_members().version());
+  co_return co_await trust_disk();
+}
+
 Task<Status> Replica::retire(const ReplicaSet& members) {
   Consensus& consensus = member_->get_consensus();
   if (!member_->get_context().is_started)

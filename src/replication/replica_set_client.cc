@@ -1,9 +1,14 @@
 #include "replication/replica_set_client.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
+#include "replication/membership.h"
 #include "replication/methods.h"
+#include "runtime/network.h"
 
 namespace waybill::replication {
 namespace {
@@ -35,6 +40,15 @@ bool is_role_refusal(ErrorCode code) {
 bool is_for_primary(ReplicaSetClient::Policy policy) {
   using Policy = ReplicaSetClient::Policy;
   return policy == Policy::primary || policy == Policy::primary_idempotent;
+}
+
+// Returns the position of the first of CallOptions::domains that includes `domain`.
+std::optional<std::ptrdiff_t> find_domain(const std::vector<std::string>* domains,
+                                          const std::string& domain) {
+  if (domains == nullptr) return 0;
+  const auto found = std::ranges::find_if(
+      *domains, [&](const std::string& other) { return other.empty() || other == domain; });
+  return found == domains->end() ? std::nullopt : std::optional(found - domains->begin());
 }
 
 Error merge_outcome(Error error, bool outcome_unknown) {
@@ -182,30 +196,14 @@ Task<Status> ReplicaSetClient::call_until_answered(Call& call, MonotonicTime dea
 
 Task<Status> ReplicaSetClient::call_each_member(Call& call, Policy policy) {
   const bool includes_primary = policy != Policy::follower;
-  const auto is_known_primary = [this](const MemberPointer& member) {
-    return member == primary_ && primary_term_ != Term{};
-  };
   std::vector<MemberPointer> untried = members_;
   std::optional<Error> refusal;
   std::optional<Error> shed_error;
   Error failure =
       make_error(ErrorCode::unavailable, "no member of {} answered", replica_set_.name());
-  while (!untried.empty()) {
-    // The primary goes last, and followers that failed recently go just before it.
-    const MonotonicTime now = runtime_.get_monotonic_time();
-    const auto followers_end =
-        std::partition(untried.begin(), untried.end(),
-                       [&](const auto& member) { return !is_known_primary(member); });
-    // The followers' excess must not overload the primary too.
-    if (followers_end == untried.begin() && (!includes_primary || shed_error)) break;
-    const auto preferred_end =
-        std::partition(untried.begin(), followers_end,
-                       [now](const auto& member) { return member->avoid_until <= now; });
-    const auto preferred_count = policy == Policy::nearest
-                                     ? partition_nearest(untried)
-                                     : static_cast<std::size_t>(preferred_end - untried.begin());
-    const std::size_t index = preferred_count == 0 ? 0 : next_follower_index_++ % preferred_count;
-    const MemberPointer member = untried[index];
+  // The followers' excess must not overload the primary too.
+  while (const MemberPointer member =
+             select_member(untried, call.options, includes_primary && !shed_error)) {
     std::erase(untried, member);
 
     start_attempt(call, member);
@@ -226,7 +224,14 @@ Task<Status> ReplicaSetClient::call_each_member(Call& call, Policy policy) {
     member->avoid_until = runtime_.get_deadline_after(avoidance_factor * options_.probe_timeout);
   }
   if (shed_error) co_return *std::move(shed_error);
-  if (includes_primary) co_return refusal.value_or(failure);
+  if (call.options.domains != nullptr) {
+    if (policy == Policy::any_member)
+      co_return co_await call_until_answered(call, call.options.deadline, true);
+    failure.message = fmt::format("no member in the failure domains '{}' answered",
+                                  fmt::join(*call.options.domains, "', '"));
+  } else if (includes_primary) {
+    co_return refusal.value_or(failure);
+  }
   if (!refusal && untried.empty()) co_return failure;
   // The untried primary may have become a follower, or left with the whole set.
   if (!refusal) primary_term_ = Term{};
@@ -234,22 +239,36 @@ Task<Status> ReplicaSetClient::call_each_member(Call& call, Policy policy) {
                        replica_set_.name(), refusal.value_or(failure).message);
 }
 
-std::size_t ReplicaSetClient::partition_nearest(std::vector<MemberPointer>& members) {
+ReplicaSetClient::MemberPointer ReplicaSetClient::select_member(
+    const std::vector<MemberPointer>& untried, const CallOptions& options, bool allows_primary) {
   const MonotonicTime now = runtime_.get_monotonic_time();
-  std::optional<Duration> shortest;
-  for (const MemberPointer& member : members) {
-    if (now >= member->round_trip_expiry) start_check(member);
-    if (member->avoid_until > now || !member->round_trip) continue;
-    shortest = std::min(shortest.value_or(Duration::max()), *member->round_trip);
+  // The primary goes last, and followers that failed recently go just before it.
+  using Rank = std::tuple<bool, bool, std::ptrdiff_t>;
+  std::optional<Rank> best_rank;
+  absl::InlinedVector<const MemberPointer*, max_member_count> best;
+  for (const MemberPointer& member : untried) {
+    const bool is_primary = member == primary_ && primary_term_ != Term{};
+    const std::optional<std::ptrdiff_t> position =
+        find_domain(options.domains, member->failure_domain);
+    if ((is_primary && !allows_primary) || !position) continue;
+    const Rank rank{is_primary && options.policy != Policy::nearest, member->avoid_until > now,
+                    *position};
+    if (best_rank && *best_rank < rank) continue;
+    if (std::exchange(best_rank, rank) != rank) best.clear();
+    best.push_back(&member);
   }
-  // The order is stable, so that consecutive reads take the members in turn.
-  std::ranges::sort(members, {}, [](const MemberPointer& member) { return member->peer.name; });
-  const auto others = std::ranges::stable_partition(members, [&](const MemberPointer& member) {
-    return member->avoid_until <= now &&
-           (!shortest ||
-            member->round_trip.value_or(Duration::max()) <= *shortest + latency_window);
-  });
-  return members.size() - others.size();
+  if (best.size() <= 1) return best.empty() ? nullptr : *best.front();
+  Duration limit = Duration::max();
+  for (const MemberPointer* candidate : best) {
+    const MemberState& member = **candidate;
+    if (now >= member.round_trip_expiry && is_check_due(member, now)) start_check(*candidate);
+    if (member.round_trip) limit = std::min(limit, *member.round_trip + latency_window);
+  }
+  const auto is_far = [limit](const MemberPointer* member) {
+    return (*member)->round_trip > limit;
+  };
+  best.erase(std::remove_if(best.begin(), best.end(), is_far), best.end());
+  return *best[next_follower_index_++ % best.size()];
 }
 
 rpc::Client::PendingCall& ReplicaSetClient::start_attempt(Call& call, MemberPointer member) {
@@ -289,9 +308,12 @@ Task<> ReplicaSetClient::check_member(MemberPointer member) {
       find_primary_method, member->peer, request, start_time + options_.probe_timeout);
   const MonotonicTime now = runtime_.get_monotonic_time();
   member->is_checking = false;
-  // The first exchange includes the handshake, so a second follows at once.
-  if (member->round_trip) member->round_trip_expiry = now + round_trip_lifetime;
-  member->round_trip = reply.ok() ? now - start_time : options_.probe_timeout;
+  // One exchange may include a handshake or wait for a busy CPU, so two must agree.
+  const Duration round_trip = reply.ok() ? now - start_time : options_.probe_timeout;
+  const std::optional<Duration> previous = std::exchange(member->last_round_trip, round_trip);
+  if (previous) member->round_trip = std::min(round_trip, *previous);
+  if (previous && std::chrono::abs(round_trip - *previous) <= latency_window)
+    member->round_trip_expiry = now + round_trip_lifetime;
   if (!reply.ok()) co_return;
   member->response_delay = std::min(now - start_time, max_response_delay);
   observe_reply(*member, *reply);
@@ -546,7 +568,10 @@ void ReplicaSetClient::adopt_members(ReplicaSet replica_set) {
     if (!state || state->peer.address != member.address()) {
       state = std::make_shared<MemberState>();
       state->peer = {member.name(), member.address(), replica_set_.id()};
+      if (const auto address = parse_address(member.address()); address.ok())
+        state->failure_domain = address->host;
     }
+    if (!member.failure_domain().empty()) state->failure_domain = member.failure_domain();
     members.push_back(std::move(state));
   }
   members_ = std::move(members);

@@ -59,6 +59,9 @@ class ReplicaSetClient {
     MonotonicTime deadline;
     // See call_primary.
     MonotonicTime search_deadline = no_deadline;
+    // Unless null, a read tries only the members of these failure domains, in this order. The empty
+    // name stands for all. With Policy::any_member, the primary follows in any domain.
+    const std::vector<std::string>* domains = nullptr;
   };
 
   // A request and its reply, without their types. Destroying it cancels the request.
@@ -98,7 +101,8 @@ class ReplicaSetClient {
   }
 
   // For reads: tries each member that is not known to be the primary once, and returns the first
-  // answer. Fails with follower_lagging if all refuse.
+  // answer. It takes turns among those whose round trip is within 15 ms of the shortest. Fails with
+  // follower_lagging if all refuse.
   template <typename Request, typename Reply>
   Task<Result<Reply>> call_follower(rpc::Method<Request, Reply> method,
                                     const std::type_identity_t<Request>& request,
@@ -114,8 +118,7 @@ class ReplicaSetClient {
     return run_call(method, request, {Policy::any_member, admission, deadline});
   }
 
-  // As call_any_member, but first tries the members, primary or not, whose round trip is within
-  // 15 ms of the shortest.
+  // As call_any_member, but treats the primary like a follower.
   template <typename Request, typename Reply>
   Task<Result<Reply>> call_nearest_member(rpc::Method<Request, Reply> method,
                                           const std::type_identity_t<Request>& request,
@@ -208,8 +211,11 @@ class ReplicaSetClient {
     MonotonicTime check_start_time = MonotonicTime::min();
     // Follower reads try other members first until then.
     MonotonicTime avoid_until{};
-    // Of the last check_member, which is repeated after round_trip_expiry for nearest reads.
+    // The shorter of the last two check_member calls, which reads repeat after round_trip_expiry.
     std::optional<Duration> round_trip;
+    std::optional<Duration> last_round_trip;
+    // From the catalog, or else the host of the address.
+    std::string failure_domain;
     MonotonicTime round_trip_expiry = MonotonicTime::min();
   };
 
@@ -236,8 +242,10 @@ class ReplicaSetClient {
   void record_answer(const Attempt& attempt) const;
   Task<Status> call_until_answered(Call& call, MonotonicTime deadline, bool is_idempotent);
   Task<Status> call_each_member(Call& call, Policy policy);
-  // Moves the nearest of `members` to the front and returns their count.
-  std::size_t partition_nearest(std::vector<MemberPointer>& members);
+  // Returns the one of `untried` that a read should try next, or null. The known primary is a
+  // choice only with `allows_primary`.
+  MemberPointer select_member(const std::vector<MemberPointer>& untried, const CallOptions& options,
+                              bool allows_primary);
   Task<Status> finish_attempt(Attempt& attempt, bool requires_primary);
   // Fails if discovery shows that no answer to `attempt` can be expected.
   Status check_awaitable(const Attempt& attempt, bool requires_primary);

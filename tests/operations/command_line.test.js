@@ -180,6 +180,18 @@ describe('with a cluster', () => {
     assert.deepEqual(await parcels.findOne(), { _id: 1 });
   });
 
+  test('force-members rebuilds a shard from one member', async () => {
+    const survivor = await cluster.waitForPrimary('shard0');
+    const members = await cluster.getMembers('shard0');
+    await cluster.killNodes(...members.filter(({ name }) => name !== survivor.name));
+    await assert.rejects(cluster.runCommand('can-stop', survivor.name), /shard0/);
+    await cluster.runCommand('force-members', 'shard0', '--keep', survivor.name, '--yes');
+    await cluster.runCommand('stop');
+    await cluster.runCommand('start');
+    assert.equal((await cluster.getMembers('shard0')).length, 3);
+    assert.deepEqual(await parcels.findOne(), { _id: 1 });
+  });
+
   test('destroy asks first, and deletes only the files of the cluster', async () => {
     const { cluster_id: clusterId } = JSON.parse(await cluster.runCommand('status', '--json'));
     const markers = `/dev/shm/waybill-${process.geteuid()}/${clusterId}`;

@@ -1,14 +1,21 @@
 #include "config/balancer/primary_balancer.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+
 #include <algorithm>
 #include <map>
+#include <ranges>
 #include <set>
 #include <string>
 #include <utility>
 #include <vector>
 
 #include "config/balancer/primary_policy.h"
+#include "config/topology/member_survey.h"
 #include "messages/failure_domain.h"
+#include "messages/shard_record.h"
+#include "replication/membership.h"
 #include "replication/methods.h"
 
 namespace waybill::config {
@@ -27,31 +34,52 @@ constexpr std::uint64_t transfer_memory_round_count = 1024;
 // A successor must apply its whole log before it serves, so its lag adds to the transfer's stall.
 constexpr Duration max_successor_lag = 250ms;
 
+// Stands for the config service, whose primary moves only for primary_domains.
+constexpr ShardId config_id{0};
+
+std::vector<std::string> parse_domains(const std::string& text) {
+  std::vector<std::string> domains = absl::StrSplit(text, ',', absl::SkipWhitespace());
+  for (std::string& domain : domains) absl::StripAsciiWhitespace(&domain);
+  return domains;
+}
+
 class PrimaryBalancer {
  public:
-  explicit PrimaryBalancer(const Context& context) : context_(context) {}
+  explicit PrimaryBalancer(const Context& context)
+      : context_(context),
+        preferred_domains_(parse_domains(context.options.balancer.primary_domains)) {}
 
   Task<> run_round() {
     ++round_;
-    if (!has_several_hosts()) co_return;
+    if (!has_several_hosts() && preferred_domains_.empty()) co_return;
     std::erase_if(histories_, [this](const auto& entry) {
-      return !context_.catalog.shards.contains(entry.first);
+      return entry.first != config_id && !context_.catalog.shards.contains(entry.first);
     });
     TaskGroup polls(context_.runtime);
     for (const auto& [id, shard] : context_.catalog.shards) polls.spawn(poll_shard(shard));
+    if (!preferred_domains_.empty())
+      polls.spawn(poll_shard(messages::make_shard_record(list_replica_sets(context_).front())));
     co_await polls.wait_until_empty();
+    report_unknown_domains();
+
+    // The config primary moves last, because that ends this task.
+    const std::vector<PrimaryMove> preferred_moves = plan_preferred_moves();
+    for (const PrimaryMove& move : preferred_moves | std::views::reverse)
+      co_await move_primary(move);
 
     // Each transfer, failed or not, leaves its shard without candidates, so this loop ends.
     while (context_.catalog.cluster.is_balancer_enabled()) {
       const std::vector<PrimaryMove> moves =
-          plan_domain_moves(list_placements(is_candidate), domains_by_host_);
+          plan_domain_moves(list_balanced_placements(), domains_by_host_);
       if (moves.empty()) break;
       for (const PrimaryMove& move : moves) {
         const bool is_moved = co_await move_primary(move);
         if (!is_moved) break;
       }
     }
-    for (const PrimaryMove& move : plan_successors(list_placements(is_healthy), domains_by_host_)) {
+    std::vector<PrimaryPlacement> placements = list_placements(is_healthy);
+    std::erase_if(placements, is_config_placement);
+    for (const PrimaryMove& move : plan_successors(placements, domains_by_host_)) {
       polls.spawn(set_successor(move));
     }
     co_await polls.wait_until_empty();
@@ -69,10 +97,67 @@ class PrimaryBalancer {
 
   using MemberFilter = bool (*)(const ShardHistory& history, const replication::Member& member);
 
+  // Members that state different domains are on different hosts, whatever their addresses say.
+  static std::string qualify_host(const std::string& domain, const std::string& address) {
+    return domain.empty() ? get_host(address) : domain + '/' + get_host(address);
+  }
+
+  std::string get_member_host(const replication::Member& member) const {
+    const auto found = hosts_by_name_.find(member.name());
+    return found == hosts_by_name_.end() ? get_host(member.address()) : found->second;
+  }
+
+  // The position of the host's domain in primary_domains, or their count.
+  std::ptrdiff_t get_rank(const std::string& host) const {
+    const auto domain = domains_by_host_.find(host);
+    return std::ranges::find(preferred_domains_,
+                             domain == domains_by_host_.end() ? host : domain->second) -
+           preferred_domains_.begin();
+  }
+
+  static bool is_config_placement(const PrimaryPlacement& placement) {
+    return placement.shard == config_id;
+  }
+
+  std::vector<PrimaryMove> plan_preferred_moves() const {
+    std::vector<PrimaryMove> moves;
+    for (const PrimaryPlacement& placement : list_placements(is_candidate)) {
+      const std::vector<std::string>& hosts = placement.successor_hosts;
+      if (!hosts.empty() && get_rank(hosts.front()) < get_rank(placement.host))
+        moves.push_back({placement.shard, hosts.front()});
+    }
+    return moves;
+  }
+
+  // An even spread never takes a primary to a domain that is less preferred.
+  std::vector<PrimaryPlacement> list_balanced_placements() const {
+    std::vector<PrimaryPlacement> placements = list_placements(is_candidate);
+    std::erase_if(placements, is_config_placement);
+    for (PrimaryPlacement& placement : placements) {
+      std::erase_if(placement.successor_hosts, [&](const std::string& host) {
+        return get_rank(host) > get_rank(placement.host);
+      });
+    }
+    return placements;
+  }
+
+  void report_unknown_domains() {
+    const auto is_preferred = [this](const auto& entry) {
+      return get_rank(entry.first) < std::ssize(preferred_domains_);
+    };
+    if (preferred_domains_.empty() || std::ranges::any_of(domains_by_host_, is_preferred) ||
+        std::exchange(has_reported_unknown_domains_, true)) {
+      return;
+    }
+    WAYBILL_LOG(context_.runtime, warning, "primary_domains_unknown", "no running member is in {}",
+                fmt::join(preferred_domains_, " or "));
+  }
+
   bool has_several_hosts() const {
     std::set<std::string> hosts;
     for (const auto& [id, shard] : context_.catalog.shards) {
-      for (const auto& member : shard.members()) hosts.insert(get_host(member.address()));
+      for (const auto& member : shard.members())
+        hosts.insert(qualify_host(member.failure_domain(), member.address()));
     }
     return hosts.size() > 1;
   }
@@ -82,8 +167,10 @@ class PrimaryBalancer {
     if (!status.ok()) co_return;
     statuses.push_back(*std::move(status));
     const Result<messages::NodeStatus> node = co_await context_.shards.get_node_status(peer);
-    if (node.ok())
-      domains_by_host_[get_host(peer.address)] = get_failure_domain(*node, peer.address);
+    if (!node.ok()) co_return;
+    const std::string host = qualify_host(node->failure_domain(), peer.address);
+    hosts_by_name_[peer.name] = host;
+    domains_by_host_[host] = get_failure_domain(*node, peer.address);
   }
 
   Task<> poll_shard(messages::ShardRecord record) {
@@ -125,16 +212,22 @@ class PrimaryBalancer {
            history.healthy_round_counts.at(member.name()) >= required_round_count << exponent;
   }
 
+  // The successors of a set are only those in its most preferred domain that has one.
   std::vector<PrimaryPlacement> list_placements(MemberFilter is_successor) const {
     std::vector<PrimaryPlacement> placements;
     for (const auto& [shard, history] : histories_) {
       PrimaryPlacement placement{.shard = shard};
       for (const replication::Member& member : history.status.replica_set().members()) {
-        if (member.name() == history.status.name()) placement.host = get_host(member.address());
+        if (member.name() == history.status.name()) placement.host = get_member_host(member);
         if (is_successor(history, member)) {
-          placement.successor_hosts.push_back(get_host(member.address()));
+          placement.successor_hosts.push_back(get_member_host(member));
         }
       }
+      std::ptrdiff_t best_rank = std::ssize(preferred_domains_);
+      for (const std::string& host : placement.successor_hosts)
+        best_rank = std::min(best_rank, get_rank(host));
+      std::erase_if(placement.successor_hosts,
+                    [&](const std::string& host) { return get_rank(host) > best_rank; });
       if (!placement.host.empty()) placements.push_back(std::move(placement));
     }
     return placements;
@@ -145,7 +238,7 @@ class PrimaryBalancer {
     const ShardHistory& history = histories_.at(move.shard);
     const auto successor =
         std::ranges::find_if(history.status.replica_set().members(), [&](const auto& member) {
-          return is_successor(history, member) && get_host(member.address()) == move.host;
+          return is_successor(history, member) && get_member_host(member) == move.host;
         });
     replication::TransferRequest request;
     request.set_term(history.status.term());
@@ -162,14 +255,23 @@ class PrimaryBalancer {
         co_await context_.shards.call_shard(move.shard, replication::set_successor_method, request);
   }
 
+  Task<Result<replication::Empty>> send_transfer(ShardId shard,
+                                                 replication::TransferRequest request) {
+    constexpr auto method = replication::transfer_leadership_method;
+    if (shard != config_id) co_return co_await context_.shards.call_shard(shard, method, request);
+    const MemberStatus& status = histories_.at(shard).status;
+    const rpc::Peer peer =
+        replication::to_peer(*replication::find_member(status.replica_set(), status.name()));
+    co_return co_await context_.shards.call_member(peer, method, request);
+  }
+
   Task<bool> move_primary(PrimaryMove move) {
     const replication::TransferRequest request = make_request(move, is_candidate);
     ShardHistory& history = histories_.at(move.shard);
     history.healthy_round_counts.clear();
     ++history.recent_transfer_count;
     history.last_transfer_round = round_;
-    const Result<replication::Empty> reply = co_await context_.shards.call_shard(
-        move.shard, replication::transfer_leadership_method, request);
+    const Result<replication::Empty> reply = co_await send_transfer(move.shard, request);
     if (!reply.ok()) {
       WAYBILL_LOG(context_.runtime, info, "primary_move_failed", "successor={} error={}",
                   request.successor_name(), reply.error().to_string());
@@ -183,7 +285,10 @@ class PrimaryBalancer {
   }
 
   const Context& context_;
+  const std::vector<std::string> preferred_domains_;
+  bool has_reported_unknown_domains_ = false;
   std::uint64_t round_ = 0;
+  std::map<std::string, std::string> hosts_by_name_;
   std::map<ShardId, ShardHistory> histories_;
   std::map<std::string, std::string> domains_by_host_;
 };

@@ -68,6 +68,11 @@ VoteReply Core::make_vote_reply(Term term, const std::string& candidate_name) co
 }
 
 VoteReply Core::handle_vote_request(const VoteRequest& request) {
+  if (is_expelled(request.candidate_name(), request.members())) {
+    VoteReply refusal;
+    *refusal.mutable_newer_members() = members_;
+    return refusal;
+  }
   unreachable_until_ = MonotonicTime::min();
   // A member with an empty disk may never campaign, and so learn its last epoch only here.
   const std::uint64_t epoch = get_disk_epoch(request.members(), get_name());

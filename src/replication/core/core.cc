@@ -169,6 +169,11 @@ bool Core::has_been_removed() const {
          find_member(members_, get_name()) == nullptr;
 }
 
+bool Core::is_expelled(const std::string& sender_name, const ReplicaSet& members) const {
+  return get_generation(members) < get_generation(members_) &&
+         find_member(members_, sender_name) == nullptr;
+}
+
 bool Core::may_have_diverged() const {
   const Follower* follower = find_follower_role();
   return follower != nullptr && !follower->primary_name.empty() &&

@@ -115,6 +115,9 @@ class Core {
   const ReplicaSet& get_members() const { return members_; }
   // The log lists this member, but a newer committed membership does not. Or it is retired.
   bool has_been_removed() const;
+  // force-members has removed the sender, whose membership is `members`. With another such member
+  // it is a quorum of a history of its own, whose terms must not affect this one.
+  bool is_expelled(const std::string& sender_name, const ReplicaSet& members) const;
   bool is_retired() const { return is_retired_; }
   // The followed primary's history began with a recovery, and this log has none of its entries yet.
   // The applied state may then belong to a history that was given up.

@@ -240,6 +240,7 @@ Dispatcher::CallPlan Dispatcher::plan_read_call(ShardId shard, const ReadSetting
   CallPlan plan = plan_primary_call(shard, get_read_kind(settings));
   if (settings.preference == ReadPreference::primary) return plan;
   plan.options.deadline = attempt_deadline_;
+  plan.options.domains = settings.domains.get();
   if (mode == messages::READ_MODE_PRIMARY) {
     plan.options.deadline =
         std::min(attempt_deadline_,

@@ -81,17 +81,36 @@ Result<ReadPreference> parse_read_mode(std::string_view mode) {
   return make_error(ErrorCode::failed_to_parse, "$readPreference.mode='{}' is not valid", mode);
 }
 
+// A member's only tag is failure_domain, so a tag set with another one matches no member.
+Status parse_tag_sets(DocumentView tag_sets, ReadSettings& read) {
+  if (tag_sets.empty()) return {};
+  std::vector<std::string> domains;
+  for (const document::Field& tag_set : tag_sets) {
+    RETURN_IF_ERROR(check_type({"$readPreference.tags", tag_set.value}, BsonType::document));
+    const DocumentView tags = tag_set.value.as_document();
+    const ValueView domain = tags.get("failure_domain");
+    if (tags.empty()) {
+      domains.emplace_back();
+      break;
+    }
+    if (std::ranges::distance(tags) == 1 && domain.is_string() && !domain.as_string().empty())
+      domains.emplace_back(domain.as_string());
+  }
+  if (domains.empty())
+    return make_unsupported_error(
+        "option '$readPreference.tags' with a tag other than failure_domain");
+  if (domains.front().empty()) return {};
+  if (read.preference == ReadPreference::primary)
+    return make_error(ErrorCode::bad_value, "$readPreference.mode='primary' allows no tags");
+  read.domains = std::make_shared<const std::vector<std::string>>(std::move(domains));
+  return {};
+}
+
 Status parse_read_preference(const document::Field& field, ReadSettings& read) {
   RETURN_IF_ERROR(check_type(field, BsonType::document));
   Arguments arguments(field.name, field.value.as_document());
   ASSIGN_OR_RETURN(read.preference, parse_read_mode(arguments.get_string("mode")));
-  // Members have no tags, so only a list that is empty or has the empty tag set can match.
-  const DocumentView tag_sets = arguments.get_array("tags");
-  bool can_match = tag_sets.empty();
-  for (const auto& [index, tags] : tag_sets) {
-    can_match |= tags.is_document() && tags.as_document().empty();
-  }
-  if (!can_match) return make_unsupported_error("option '$readPreference.tags'");
+  RETURN_IF_ERROR(parse_tag_sets(arguments.get_array("tags"), read));
   const ValueView staleness = arguments.get_value("maxStalenessSeconds");
   if (staleness.is_number() && staleness.to_double() > 0) {
     read.max_lag_ms = static_cast<std::uint32_t>(

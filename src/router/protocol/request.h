@@ -1,10 +1,12 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/hybrid_clock.h"
 #include "router/protocol/arguments.h"
@@ -27,6 +29,8 @@ struct ReadSettings {
   // maxStalenessSeconds. Zero: the follower's own bound.
   std::uint32_t max_lag_ms = 0;
   HybridTime after_time{};
+  // From the tag sets, as ReplicaSetClient::CallOptions::domains. Cursors share it.
+  std::shared_ptr<const std::vector<std::string>> domains;
 };
 
 // What a command says about a transaction or a snapshot; see router/transaction.

@@ -1,5 +1,6 @@
 // Elections after the loss of a failure domain. The members of equal index share one.
 
+#include "replication/methods.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace waybill::simulation {
@@ -27,6 +28,42 @@ TEST_F(FailureDomainScenario, PrimariesOfALostDomainSpreadOverTheOthers) {
   for (const std::string& shard : shards)
     primary_names.push_back(wait_for_primary(shard).get_name());
   EXPECT_THAT(primary_names, testing::ElementsAre("shard0-1", "shard1-2", "shard2-1"));
+}
+
+class PrimaryDomainScenario : public Scenario {
+ protected:
+  PrimaryDomainScenario()
+      : Scenario([](node::Settings& settings) {
+          settings.config.balancer.primary_round_interval = 1s;
+          settings.config.balancer.primary_domains = "host2, config-2, host1";
+        }) {}
+
+  void wait_for_primaries(std::size_t member_index) {
+    for (const std::string& shard : cluster_.get_shard_names())
+      wait_until("the primary has moved",
+                 [&] { return cluster_.get_members(shard)[member_index]->is_primary(); });
+  }
+};
+
+TEST_F(PrimaryDomainScenario, PrimariesKeepToTheFirstAvailableDomain) {
+  ASSERT_TRUE(
+      run_task(connect_client(0).administration.run_command("admin", "{'balancerStart': 1}"))
+          .is_ok);
+  wait_for_primaries(2);
+  wait_until("the config primary has moved",
+             [&] { return cluster_.get_process("config-2").is_primary(); });
+  // An even spread would undo that.
+  const MessageRule& transfers =
+      intercept_requests(replication::transfer_leadership_method.id, MessageAction::observe);
+  world_.run_for(30s);
+  EXPECT_FALSE(transfers.has_matched());
+  for (const std::string& shard : cluster_.get_shard_names())
+    cluster_.get_members(shard)[2]->kill();
+  for (const std::string& shard : cluster_.get_shard_names())
+    EXPECT_EQ(wait_for_primary(shard).get_name(), shard + "-1");
+  for (const std::string& shard : cluster_.get_shard_names())
+    cluster_.get_members(shard)[2]->start();
+  wait_for_primaries(2);
 }
 
 }  // namespace
