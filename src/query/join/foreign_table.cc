@@ -1,8 +1,12 @@
 #include "query/join/foreign_table.h"
 
+#include <algorithm>
+
 #include "document/key_encoding.h"
 #include "query/aggregation/stage.h"
+#include "query/expression/expression.h"
 #include "query/path_values.h"
+#include "query/pinned_variables.h"
 
 namespace waybill::query {
 namespace {
@@ -19,7 +23,40 @@ bool is_key_equality(std::string_view path, ValueView value) {
          !(value.is_document() && value.as_document().get_first_field().name.starts_with('$'));
 }
 
+// Returns `variables` with constants as definitions, so that none refers to another.
+Result<std::string> evaluate_variables(DocumentView variables, QueryContext context) {
+  context.let_variables = variables;
+  document::Builder references;
+  for (const Field& variable : variables) {
+    if (!is_pinned_field(variable.name))
+      references.append_string(variable.name, fmt::format("$${}", variable.name));
+  }
+  const std::string specification = references.finish();
+  ASSIGN_OR_RETURN(const Expression expression,
+                   parse_expression(DocumentView(specification).as_value(), context));
+  Value storage;
+  ASSIGN_OR_RETURN(const ValueView values, evaluate_expression(expression, {}, storage));
+  document::Builder constants;
+  for (const Field& variable : variables) {
+    if (is_pinned_field(variable.name)) {
+      constants.append_field(variable);
+    } else {
+      append_constant_variable(constants, variable.name, values.as_document().get(variable.name));
+    }
+  }
+  return constants.finish();
+}
+
 }  // namespace
+
+void append_constant_variable(document::Builder& variables, std::string_view name,
+                              ValueView value) {
+  if (value.is_missing()) {
+    variables.append_string(name, "$$REMOVE");
+  } else {
+    variables.begin_document(name).append_value("$literal", value).end_nested();
+  }
+}
 
 ForeignTable::ForeignTable(const QueryContext& context, std::string_view path, DocumentView filter)
     : let_variables_(context.let_variables.empty() ? "" : context.let_variables.bytes()),
@@ -57,7 +94,8 @@ bool ForeignTable::request_value(ValueView value) {
   if (!is_new) return false;
   memory_bytes_ += entry->first.size() + value.payload().size();
   if (!is_key_equality(path_, value)) {
-    const std::size_t list_id = request_pipeline(make_match_stages("$eq", value), {}, false);
+    // It cannot fail without variables.
+    const std::size_t list_id = *request_pipeline(make_match_stages("$eq", value), {}, false);
     entry->second = {list_id, requests_.size() - 1};
     return true;
   }
@@ -75,8 +113,8 @@ ForeignTable::Rows ForeignTable::get_value_rows(ValueView value) const {
   return lists_[values_.at(document::encode_key(value)).list_id];
 }
 
-std::size_t ForeignTable::request_pipeline(std::string stages, DocumentView variables,
-                                           bool is_repeatable) {
+Result<std::size_t> ForeignTable::request_pipeline(std::string stages, DocumentView variables,
+                                                   bool is_repeatable) {
   if (is_repeatable) {
     const auto [entry, is_new] =
         pipeline_lists_.try_emplace(stages + std::string(variables.bytes()), lists_.size());
@@ -85,10 +123,19 @@ std::size_t ForeignTable::request_pipeline(std::string stages, DocumentView vari
   }
   std::string let_variables = let_variables_;
   if (!variables.empty()) {
-    let_variables = document::Builder()
-                        .append_fields(DocumentView(let_variables_))
-                        .append_fields(variables)
-                        .finish();
+    // Of two definitions of a name, a shard of release 0.2.0 would use the outer one.
+    const auto is_hidden = [&](const Field& outer) {
+      return !variables.get(outer.name).is_missing();
+    };
+    if (!has_literal_variables_ && std::ranges::any_of(DocumentView(let_variables_), is_hidden)) {
+      ASSIGN_OR_RETURN(let_variables_, evaluate_variables(DocumentView(let_variables_), context_));
+      has_literal_variables_ = true;
+    }
+    document::Builder visible;
+    for (const Field& outer : DocumentView(let_variables_)) {
+      if (!is_hidden(outer)) visible.append_field(outer);
+    }
+    let_variables = visible.append_fields(variables).finish();
   }
   memory_bytes_ += sizeof(Request) + stages.size() + let_variables.size();
   const std::size_t list_id = add_list();

@@ -29,7 +29,8 @@ class ForeignTable {
 
   // Asks for the results of a pipeline with these variables besides those of the context, and
   // returns their identifier. With `is_repeatable`, equal requests share them.
-  std::size_t request_pipeline(std::string stages, DocumentView variables, bool is_repeatable);
+  Result<std::size_t> request_pipeline(std::string stages, DocumentView variables,
+                                       bool is_repeatable);
   Rows get_rows(std::size_t list_id) const { return lists_[list_id]; }
 
   // See Join.
@@ -62,6 +63,7 @@ class ForeignTable {
   void close_value_request();
 
   std::string let_variables_;
+  bool has_literal_variables_ = false;
   QueryContext context_;
   std::string path_;
   std::string filter_;
@@ -81,5 +83,8 @@ class ForeignTable {
 // Returns `input` with the array of `rows` at `path`. Fails with `code` if it is too large.
 Result<std::string> attach_rows(DocumentView input, std::string_view path, ForeignTable::Rows rows,
                                 ErrorCode code);
+
+// Appends a definition in the form of `let`. `value` may be missing.
+void append_constant_variable(document::Builder& variables, std::string_view name, ValueView value);
 
 }  // namespace waybill::query

@@ -69,18 +69,17 @@ class Lookup final : public Join {
     for (const Expression& variable : specification_.variables) {
       Value storage;
       ASSIGN_OR_RETURN(const ValueView value, evaluate_expression(variable, input, storage));
-      if (value.is_missing()) {
-        variables.append_string(variable.field_name, "$$REMOVE");
-      } else {
-        variables.begin_document(variable.field_name).append_value("$literal", value).end_nested();
-      }
+      append_constant_variable(variables, variable.field_name, value);
       if (variables.size() > document::max_document_bytes) {
         return make_error(ErrorCode::bson_object_too_large,
                           "the variables of $lookup exceed {} bytes", document::max_document_bytes);
       }
     }
-    list_ids_.push_back(table_.request_pipeline(
-        make_stages(input), DocumentView(variables.finish()), specification_.is_repeatable));
+    const std::string definitions = variables.finish();
+    ASSIGN_OR_RETURN(const std::size_t list_id,
+                     table_.request_pipeline(make_stages(input), DocumentView(definitions),
+                                             specification_.is_repeatable));
+    list_ids_.push_back(list_id);
     return {};
   }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "query/aggregation/stage_check.h"
 #include "router/dispatch/dispatcher.h"
 #include "router/evaluation.h"
 #include "router/read/evaluation_step.h"
@@ -13,6 +14,12 @@ namespace {
 
 constexpr std::size_t max_batch_input_count = 2048;
 constexpr std::size_t max_running_subquery_count = 16;
+
+bool may_have_subqueries(const query::PipelinePlan& plan) {
+  return std::ranges::any_of(DocumentView(plan.router_stages), [](const document::Field& stage) {
+    return query::is_router_stage(stage.value.as_document().get_first_field().name);
+  });
+}
 
 // One fetch from a subquery.
 struct SubqueryResults {
@@ -36,9 +43,10 @@ struct JoinState {
       if (phase != Phase::querying || !output.empty()) return false;
     }
     if (!results.empty()) return add_result();
-    if (running_count + planned.size() < max_running_subquery_count) {
+    if (running_count + planned.size() < (is_nested ? 1 : max_running_subquery_count)) {
       ASSIGN_OR_RETURN(std::optional<query::Subquery> subquery, join->take_subquery());
       if (subquery) {
+        is_nested |= may_have_subqueries(subquery->plan);
         planned.push_back(*std::move(subquery));
         return true;
       }
@@ -116,6 +124,8 @@ struct JoinState {
   // Subqueries that the source is to open, and the number of those that it has open.
   std::vector<query::Subquery> planned;
   std::size_t running_count = 0;
+  // Only the innermost join runs subqueries concurrently, or their number would be exponential.
+  bool is_nested = false;
   bool needs_fetch = false;
   std::vector<SubqueryResults> results;
   std::vector<std::string> output;
@@ -198,6 +208,11 @@ class JoinSource final : public DocumentSource {
       source->allow_packing();
       running_.push_back({id, std::move(source)});
     }
+    // The command's charge is a maximum, so it would not add an inner join's memory to this one's.
+    MemoryCharge outer_charge(context.services.running_query_bytes,
+                              context.services.options.max_running_query_bytes);
+    if (state.is_nested)
+      CO_RETURN_IF_ERROR(outer_charge.raise_charge(input_->get_buffered_bytes() + state_bytes_));
     std::vector<SubqueryResults> results(running_.size());
     std::vector<Task<Status>> fetches;
     for (std::size_t index = 0; index < running_.size(); ++index) {

@@ -19,14 +19,16 @@ def case():
         for node in deployment.routers + (deployment.sets["shard0"] if IS_CONTROL else []):
             node.stop()
             wait_until(node.start().is_listening, f"{node.name} to listen")
+        within_limit = {"$match": {"$expr": {"$eq": ["$$limit", 100]}}}
         lookup = {
             "from": "items",
             "let": {"bound": "$size"},
-            "pipeline": [{"$match": {"$expr": {"$lt": ["$size", "$$bound"]}}}],
+            "pipeline": [{"$match": {"$expr": {"$lt": ["$size", "$$bound"]}}}, within_limit],
             "as": "smaller",
         }
         pipeline = [{"$sort": {"_id": 1}}, {"$lookup": lookup}]
-        documents = deployment.connect().app.items.aggregate(pipeline, let={"bound": 100})
+        variables = {"bound": 100, "limit": "$$bound"}
+        documents = deployment.connect().app.items.aggregate(pipeline, let=variables)
         counts = [len(document["smaller"]) for document in documents]
         expected = [0, 1, 2, 3, 4]
         return None if counts == expected else f"the joins have {counts} rows, expected {expected}"
