@@ -12,6 +12,7 @@ import { findLargestTable, invertByte, invertStoredBytes } from '../harness/tabl
 
 const documentCount = 2000;
 const logWindowBytes = 8 << 20;
+const suffixes = ['.sst', '.values'];
 
 /**
  * Starts one shard whose members have all documents in files.
@@ -22,7 +23,12 @@ async function startLoadedCluster(context, { settings, damageFiles } = {}) {
     shards: 1,
     routers: 1,
     // A stopping member gives up its last write-back at the shutdown timeout.
-    settings: { log_window_bytes: logWindowBytes, shutdown_timeout_ms: 10_000, ...settings },
+    settings: {
+      cache_bytes: '1GiB',
+      log_window_bytes: logWindowBytes,
+      shutdown_timeout_ms: 10_000,
+      ...settings,
+    },
   });
   context.after(() => cluster.destroy());
   const database = (await cluster.connect()).db('test');
@@ -42,9 +48,9 @@ async function startLoadedCluster(context, { settings, damageFiles } = {}) {
 }
 
 /** A compaction would replace a damaged block with the intact one from its cache. */
-async function waitUntilCompacted(members) {
+async function waitUntilCompacted(member) {
   const listTables = async () =>
-    JSON.stringify(await Promise.all(members.map((member) => findLargestTable(member))));
+    JSON.stringify(await Promise.all(suffixes.map((suffix) => findLargestTable(member, suffix))));
   await waitUntil('no compaction runs', async () => {
     const tables = await listTables();
     await sleep(2000);
@@ -68,50 +74,55 @@ async function assertIntact(cluster, parcels) {
   await compareMembers(cluster);
 }
 
-test('followers that rebuild do not copy a damaged byte of the primary', async (context) => {
-  const { cluster, database, parcels } = await startLoadedCluster(context);
-  const primary = await cluster.waitForPrimary('shard0');
-  let damagedFile;
-  for (const follower of await cluster.getMembers('shard0')) {
-    if (follower.name === primary.name) continue;
-    await cluster.killNodes(follower);
-    // The follower falls off the log.
-    for (let count = 0; count < 16; count++) {
-      const padding = randomBytes(logWindowBytes / 8);
-      await database.collection('padding').replaceOne({ _id: 0 }, { padding }, { upsert: true });
-    }
-    if (!damagedFile) {
-      await waitUntilCompacted([primary]);
-      damagedFile = await invertByte(primary);
-    }
-    await cluster.startNode(follower);
-    await waitForRepair(cluster, follower);
-    await cluster.waitUntilHealthy();
-  }
-  // A repair deletes the file, and so does a compaction that has the intact block in its cache.
-  await waitUntil('the damaged file is gone', () => !existsSync(damagedFile));
-  await assertIntact(cluster, parcels);
-});
+for (const suffix of suffixes) {
+  // The documents are in the damaged kind of file.
+  const settings = suffix === '.sst' ? { min_file_value_bytes: '1MiB' } : {};
 
-test('reads succeed and two damaged members are repaired from the third', async (context) => {
-  const { cluster, parcels, members } = await startLoadedCluster(context, {
-    damageFiles: (members) => Promise.all(members.slice(0, 2).map((member) => invertByte(member))),
+  test(`followers that rebuild do not copy a damaged byte of a ${suffix} file`, async (context) => {
+    const { cluster, database, parcels } = await startLoadedCluster(context, { settings });
+    const primary = await cluster.waitForPrimary('shard0');
+    let damagedFile;
+    for (const follower of await cluster.getMembers('shard0')) {
+      if (follower.name === primary.name) continue;
+      await cluster.killNodes(follower);
+      // The follower falls off the log.
+      for (let count = 0; count < 16; count++) {
+        const padding = randomBytes(logWindowBytes / 8);
+        await database.collection('padding').replaceOne({ _id: 0 }, { padding }, { upsert: true });
+      }
+      if (!damagedFile) {
+        await waitUntilCompacted(primary);
+        damagedFile = await invertByte(primary, 0.5, suffix);
+      }
+      await cluster.startNode(follower);
+      await waitForRepair(cluster, follower);
+      await cluster.waitUntilHealthy();
+    }
+    // A repair deletes the file, and so does a compaction that has the intact block in its cache.
+    await waitUntil('the damaged file is gone', () => !existsSync(damagedFile));
+    await assertIntact(cluster, parcels);
   });
-  const ids = Array.from({ length: documentCount }, (_, id) => id);
-  assert.equal((await parcels.find({ _id: { $in: ids } }).toArray()).length, documentCount);
-  // Each member reads every block for this.
-  await compareMembers(cluster).catch(() => {});
-  for (const member of members.slice(0, 2)) await waitForRepair(cluster, member);
-  await assertIntact(cluster, parcels);
-});
 
-for (const suffix of ['.sst', '.values']) {
+  test(`reads succeed and two members with a damaged ${suffix} file are repaired`, async (context) => {
+    const { cluster, parcels, members } = await startLoadedCluster(context, {
+      settings,
+      damageFiles: (members) =>
+        Promise.all(members.slice(0, 2).map((member) => invertByte(member, 0.5, suffix))),
+    });
+    const ids = Array.from({ length: documentCount }, (_, id) => id);
+    assert.equal((await parcels.find({ _id: { $in: ids } }).toArray()).length, documentCount);
+    // Each member reads every block for this.
+    await compareMembers(cluster).catch(() => {});
+    for (const member of members.slice(0, 2)) await waitForRepair(cluster, member);
+    await assertIntact(cluster, parcels);
+  });
+
   test(`the scrub repairs damage in a ${suffix} file that nothing reads`, async (context) => {
     const { cluster, parcels } = await startLoadedCluster(context, {
       settings: { scrub_interval_ms: 500 },
     });
     const follower = (await cluster.getMembers('shard0')).find(({ state }) => state === 'follower');
-    await waitUntilCompacted([follower]);
+    await waitUntilCompacted(follower);
     await invertByte(follower, 0.5, suffix);
     await waitForRepair(cluster, follower);
     await assertIntact(cluster, parcels);

@@ -45,6 +45,7 @@ def case():
             )
         result = roll_forward(backup, archiver.archive_directory, output)
         print("fault:", (fault.disarm() or "none").partition(" @")[0])
+        assert fault.has_fired() or IS_CONTROL, "roll-forward has read no temporary file"
         if result.returncode != 0:
             assert fault.has_fired(), result.stderr
             return None
