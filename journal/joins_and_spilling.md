@@ -14,6 +14,8 @@ ordinary scans, so they follow moves and failovers like any other. The foreign d
 At 100,000 shipments on a busy host, a `$lookup` by key for one day's shipments took 10.8 ms of server CPU against MongoDB's 61. A `$lookup` with a pipeline
 cannot be batched in general, so equal combinations of variables share one query and 16 run at a time: 61 ms against 267.
 
+Concurrency at every level of nested joins was a mistake: three levels ran 4,096 subqueries, and took a router above 2 GiB. Only the innermost join is concurrent now.
+
 The differential test disproved two guesses about `$graphLookup`. MongoDB follows null only to documents that have the field, unlike `$lookup`. It
 also follows a regular expression to the strings that match it, which is now a documented difference.
 

@@ -19,3 +19,12 @@ would void each other, so a group shares one. Each statement still writes at mos
 first attempt runs alone afterwards, under a higher number, once the whole group has ended.
 
 Only statements with different values in a leading equality on one field form a group. A batch of claims from one queue would otherwise all find the same document, and all but one would fail.
+
+## Results
+
+One run of `benchmarks/query_shapes.js` for each row, on a busy host, as CPU ms / wall ms:
+
+| 1,000 unordered statements | Before | After | MongoDB beside "after" |
+|---|---|---|---|
+| `updateOne` by `_id` | 1,800 / 2,390 | 236 / 212 | 572 / 219 |
+| `updateMany` by barcode | 1,360 / 1,630 | 276 / 215 | 793 / 284 |

@@ -50,3 +50,4 @@ that are slower than MongoDB. The long `$in` has not been profiled.
 
 The same run showed two costs that no choice of plan removes. A phone prefix such as `/^\+4479/` had no bounds, because the prefix ended at the
 first backslash (116 ms against 1.8). An `$or` of 500 pairs tested each fetched document against the branches one by one (565 ms against 108).
+With escapes in the prefix, and with `BranchIndex`, which finds the branches by their common equality, a second such run gave 0.77 ms against 2.5, and 49 against 124.
