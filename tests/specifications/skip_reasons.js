@@ -8,13 +8,13 @@ const unsupportedFeatures = Object.entries({
   mapReduce: /"mapReduce"/,
   'client bulkWrite': /"clientBulkWrite"/,
   collation: /"collation"/,
-  '$out and $merge': /"\$out"|"\$merge"/,
+  $out: /"\$out"/,
   $listLocalSessions: /"\$listLocalSessions"/,
   'search indexes': /SearchIndex/,
   'snapshot reads': /"snapshot"/,
   transactions: /"startTransaction"|"withTransaction"/,
-  'views, validators, clustered and time series collections':
-    /"createCollection".*"viewOn"|"validator"|"clusteredIndex"|"timeseries"|"modifyCollection"/,
+  'views, clustered and time series collections':
+    /"createCollection".*"viewOn"|"clusteredIndex"|"timeseries"/,
 });
 
 /**
