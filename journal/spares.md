@@ -41,7 +41,8 @@ Routers have no disk, so only their settings can lead them there.
 | **Entries after the third are seeds** | Chosen. A client asks them at its start, and while most members fail. |
 
 Asking only after a failure is not enough: the three first members may return with empty disks, and then form a set that answers. So a client asks until a seed has named a set that has a cluster UUID.
-A seed answers only while it reaches that set, or it would lead clients away from a config service that `recover-config` is rebuilding.
+A seed answers only while it reaches that set, or it would lead clients away from a config service that `recover-config` is rebuilding. Config members first
+answered only while they had a primary. A tester (a model) rebooted three former spares, one of them without its disk: the election needed that one, and it could not find the others.
 
 ## Telling a member that it is retired
 

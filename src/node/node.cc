@@ -79,8 +79,12 @@ Task<> Node::run_spare() {
 }
 
 Task<Result<replication::ReplicaSet>> Node::locate_config() {
-  if (settings_.role == Role::config && !replica_->get_status().primary_name().empty())
-    co_return replica_->get_replica_set();
+  // Also without a primary: the election may need a former spare that has lost its assignment.
+  if (settings_.role == Role::config) {
+    replication::MemberStatus status = replica_->get_status();
+    if (status.replica_set().id() != 0 && status.state() != "retired")
+      co_return std::move(*status.mutable_replica_set());
+  }
   auto members = monitor_->get_observer().get_config_client().find_live_members();
   if (members) co_return *std::move(members);
   co_return make_error(ErrorCode::unavailable, "{} reaches no config member", settings_.name);

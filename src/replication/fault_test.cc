@@ -151,8 +151,11 @@ class FaultRun {
   // Beside one lost disk, a torn write looks like damage. The consent then loses nothing.
   void accept_torn_tail() {
     for (const std::string& name : names_) {
-      if (!set_.get_replica(name).get_status().damaged_tail_member_names().empty())
+      const MemberStatus status = set_.get_replica(name).get_status();
+      if (status.lost_member_names_size() - status.damaged_tail_member_names_size() == 1 &&
+          status.lost_index() == 0 && !status.lacks_witnessed_entry()) {
         set_.elect_with_consent();
+      }
     }
   }
 

@@ -84,7 +84,10 @@ Task<Result<messages::Assignment>> MemberSupervisor::poll_assignment(
   const Replacement* replacement = find_replacement_by_spare(context_.catalog, spare.name());
   const bool is_retired = find_retired_member(context_.catalog, spare.name()) != nullptr;
   // A member that has lost its data directory may be needed for the election of a config primary.
-  for (const ReplicaSet& set : list_replica_sets(context_)) {
+  std::vector<ReplicaSet> sets = list_replica_sets(context_);
+  // Until that election, the applied membership may be behind the log.
+  sets.front() = context_.log.get_replica().get_status().replica_set();
+  for (const ReplicaSet& set : sets) {
     const replication::Member* member = is_retired ? nullptr : find_member(set, spare.name());
     if (member == nullptr && (replacement == nullptr || replacement->set_name() != set.name()))
       continue;
