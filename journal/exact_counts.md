@@ -44,6 +44,9 @@ CPU seconds of three members, before and after, in three alternating runs on fou
 
 The differences are within the variation of these runs, which is too large to exclude a cost of a tenth for inserts. Updates were not measured: they add one comparison.
 
+A later attempt ran one binary before and after `finalize-upgrade`, side by side, with 2,000 single inserts/s each. The members' CPU time with the journal was +7%, -5%, +49%, -35% and +53% in five
+rounds on a busy host, so it decides nothing either. It needs a quiet machine.
+
 ## Tests
 
 `StatisticsTest`, and `tests/regressions/storage/counts_are_exact.py`, whose forms both fail on cb28899. Half of the simulator's seeds answer an unfiltered `count` from the totals,

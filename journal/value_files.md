@@ -22,8 +22,19 @@ CPU time is of all three members, per operation.
 Value files missed the latency targets in that run, with a read p99 of 40 ms and a write p99 of 62, and expiry lagged by up to 11 s. Leveled compaction had a p99 of 28 s. The blob files had
 RocksDB's default age cutoff and were not tuned. Not measured: the cached cost of this workload, data of 20 times the memory, moves, rebuilds and restarts.
 
-Scans are the weak side. On the busy guest, and before the merge and the readahead, a scan of every document took 29 µs each against 37, but an index build took 109 against 43. The value
-files' members had a quarter more memory in that run. Twice a member with 146 or 195 MiB exceeded that limit, which is below the documented bound of 256 MiB and more.
+The finished code with each layout, one run each on the busy guest: 400,000 documents, 244 MiB per member, 6,000 reads/s and 1,500 writes/s. `min_file_value_bytes=1MiB` selects the table files.
+
+| Documents in | CPU µs | Of that, compactions | Disk bytes per write | File bytes per document | Full scan, µs per document | Index build, µs per document |
+|---|---|---|---|---|---|---|
+| Table files | 167 | 71 | 12,300 | 1,100 | 16 | 19 |
+| Value files | 114 | 8 | 4,520 | 1,050 | 16 | 23 |
+| Value files without the merge, the readahead and blocks of 4 KiB; a busier period | 107 | 11 | 4,110 | 1,020 | 29 | 109 |
+
+So about half of the first table's gain at this small size comes from the smaller first level, which also helps table files. A real shard has more levels in either layout. The value files'
+page cache held a part of the data in these runs, so scans from a disk with few IOPS remain unmeasured.
+
+Members limited to 146 and to 195 MiB were killed for their memory in one run each, which did not happen with leveled compaction. Both limits are below the documented bound. The cause was not established:
+the allocator's prefaulting had started in the second, and condensing a log segment adds about 30 MiB in either layout.
 
 ## Where it sits
 
