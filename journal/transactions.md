@@ -74,6 +74,20 @@ A backup's cut is one hybrid time. If it holds a decision, it holds every prepar
 - After `accept-loss`, a coordinator answered `UNKNOWN`, and its participant kept its locks for ever. A decision that was given up has taken the coordinator's own writes with it, so a participant is now told to abort.
 - The expiry of `tl` read the first entry of a log that had none.
 
+Each of the eleven deliberate bugs of transactions in `tests/mutations` failed a seed from 5000 to 5012, with `--emphasize transactions --disable load,lost_ranges`.
+
+## Cost
+
+`benchmarks/transactions.js --documents 20000 --duration 3 --rounds 2` runs four updates per transaction over two shards. The servers and the driver shared four CPUs of a heavily loaded host,
+and the data was in tmpfs. MongoDB was saturated and barely warm, so these are only orders of magnitude. Nothing has been tuned.
+
+| System, clients | Commits/s | p50, ms | Server CPU per commit, ms |
+|---|---|---|---|
+| Waybill, 1 | 164 to 177 | 4.1 to 4.5 | 3.3 to 3.5 |
+| Waybill, 64 | 937 to 986 | 61 to 64 | 1.3 to 1.4 |
+| MongoDB 7.0.34, 1 | 31 to 34 | 29 to 31 | 62 to 67 |
+| MongoDB 7.0.34, 64 | 161 to 171 | 401 to 432 | 23 to 24 |
+
 ## Not built
 
 | Feature | Design |
