@@ -37,7 +37,13 @@ test('transactions keep snapshot isolation through crashes and a range move', as
     for (const name of ['shard0', 'shard1']) await restartNode(await cluster.waitForPrimary(name));
     await restartNode(await cluster.getRouter(1));
     const [range] = await listRanges(clients[0], namespace);
-    await moveRange(clients[0], namespace, range, range.shard === 'shard0' ? 'shard1' : 'shard0');
+    const recipient = range.shard === 'shard0' ? 'shard1' : 'shard0';
+    // A move fails if a commit in its range takes over a second.
+    await waitUntil('the range has moved', () =>
+      moveRange(clients[0], namespace, range, recipient).catch((error) => {
+        context.diagnostic(`moveRange: ${error.message}`);
+      }),
+    );
     await waitForOperations();
   };
   const observeProgress = (count) => {
@@ -56,6 +62,7 @@ test('transactions keep snapshot isolation through crashes and a range move', as
       outcome === 'completed' && steps.filter((step) => step.append).length > 1,
   );
   assert.ok(commits.length > 20, `only ${commits.length} transactions committed several writes`);
+  context.diagnostic(`${commits.length} of ${records.length} operations committed several writes`);
   commits[0].outcome = 'refused';
   await writeFile(
     file,
