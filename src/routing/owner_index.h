@@ -13,7 +13,7 @@ namespace waybill::routing {
 
 // Finds the owner of most keys with one or two CPU cache misses, where a tree of whole bounds takes
 // ten. It is a static search tree over the eight bytes of each bound that follow the bounds' common
-// prefix. See journal/router_operations.md.
+// prefix. See journal/router_steps.md.
 class OwnerIndex {
  public:
   // Every bound must lie in [lowest_bound, highest_bound]. `first_owner` has the keys below them.

@@ -143,6 +143,16 @@ TEST_P(TlsTest, ReadsRecordsHoweverTheyAreDivided) {
   }
 }
 
+// A SocketStream recognizes a large transfer by the size of one read.
+TEST_P(TlsTest, OneReadTakesAllThatHasArrived) {
+  const std::string text(150'000, 'a');
+  send_to_session(seal_at_peer(text));
+  std::string buffer(256 * kibibyte, '\0');
+  std::size_t byte_count = *session_->read_some(buffer);
+  while (session_->has_buffered_input()) byte_count += *session_->read_some(buffer);
+  EXPECT_GE(byte_count, 128 * kibibyte);
+}
+
 TEST_P(TlsTest, WritesEachByteOnceToAFullSocket) {
   const std::string text = generate_random_bytes(runtime_, 2 * mebibyte);
   std::string received;

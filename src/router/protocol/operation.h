@@ -39,7 +39,7 @@ class [[nodiscard]] Progress {
 
 // Work that is written as a plain function, which its caller calls again after each wait. So the
 // usual case needs no coroutine frame, and only rare waits are tasks. Destroying an operation,
-// after the task that it waits for, cancels it. See journal/router_operations.md.
+// after the task that it waits for, cancels it. See journal/router_steps.md.
 class Operation {
  public:
   Operation() = default;

@@ -173,29 +173,39 @@ Result<std::size_t> TlsRecords::take_buffered_input(std::span<char> buffer) {
   return byte_count;
 }
 
+// As after recv, a buffer that is not full means that the socket had no more.
 Result<std::size_t> TlsRecords::read_some(std::span<char> buffer) {
   if (has_buffered_input()) return take_buffered_input(buffer);
+  std::span<char> space = buffer;
+  for (bool may_have_input = true; may_have_input && !space.empty();) {
+    Result<bool> result = receive_records(space);
+    may_have_input = result.ok() && *result;
+    if (!result.ok()) get_backlog().input_error = std::move(result).error();
+  }
+  release_empty_backlog();
+  if (space.size() == buffer.size() && has_buffered_input()) return take_buffered_input(buffer);
+  return buffer.size() - space.size();
+}
+
+Result<bool> TlsRecords::receive_records(std::span<char>& buffer) {
   char* scratch = get_scratch();
   const std::size_t partial_bytes =
       has_backlog() ? backlog_->partial_record.copy(scratch, max_record_bytes) : 0;
-  const ssize_t count =
-      ::recv(socket_, scratch + partial_bytes,
-             std::clamp(buffer.size(), max_record_bytes, scratch_bytes - max_record_bytes), 0);
+  const std::size_t requested_bytes =
+      std::clamp(buffer.size(), max_record_bytes, scratch_bytes - max_record_bytes);
+  const ssize_t count = ::recv(socket_, scratch + partial_bytes, requested_bytes, 0);
   if (count == 0) return make_tls_error("closed by the peer");
   if (count < 0) {
-    if (errno == EAGAIN) return std::size_t{0};
+    if (errno == EAGAIN) return false;
     return make_system_error("receive", "TLS records");
   }
   std::span<char> input(scratch, partial_bytes + count);
-  std::span<char> space = buffer;
-  Status status = open_records(input, space);
-  if (!status.ok()) get_backlog().input_error = std::move(status).error();
-  if (has_backlog() || !input.empty()) {
-    get_backlog().partial_record.assign(input.data(), input.size());
-    release_empty_backlog();
-  }
-  if (space.size() == buffer.size() && has_buffered_input()) return take_buffered_input(buffer);
-  return buffer.size() - space.size();
+  const std::size_t previous_space = buffer.size();
+  RETURN_IF_ERROR(open_records(input, buffer));
+  if (has_backlog() || !input.empty()) get_backlog().partial_record.assign(input.data(), input.size());
+  // Records with little application data must not keep the caller from its other work.
+  return std::cmp_equal(count, requested_bytes) &&
+         previous_space - buffer.size() >= requested_bytes / 4;
 }
 
 Status TlsRecords::open_records(std::span<char>& input, std::span<char>& buffer) {

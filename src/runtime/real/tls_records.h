@@ -91,8 +91,10 @@ class TlsRecords {
   Backlog& get_backlog();
   void release_empty_backlog();
   Result<std::size_t> take_buffered_input(std::span<char> buffer);
-  // Opens the whole records at the start of `input`, and removes them. Moves the start of `buffer`
-  // past the application data that it has received.
+  // These move the start of `buffer` past the application data that they have received.
+  // Makes one system call, and returns true if another is likely to find more.
+  Result<bool> receive_records(std::span<char>& buffer);
+  // Opens the whole records at the start of `input`, and removes them.
   Status open_records(std::span<char>& input, std::span<char>& buffer);
   Status handle_content(ContentType type, std::string_view content, std::span<char>& buffer);
   Status handle_handshake(std::string_view content);
