@@ -20,6 +20,7 @@ import {
  * @property {number} shards
  * @property {number} routers
  * @property {number[]} rates Operations per second, tried in order until one overloads the cluster.
+ * Zero is a closed loop.
  * @property {number} [commandRate] Pings, which reach no shard, raise the commands per second to this.
  * @property {import('./measurement.js').BenchFlags} [traffic] Replaces the job's flags.
  * @property {string} [directory] Replaces $TMPDIR, where one disk cannot serve all members' logs.
@@ -57,6 +58,10 @@ const shapes = {
   fifth: {
     ...{ shards: 12, routers: 40, rates: [150_000], parts: ['Routers', ...memberParts] },
     ...{ routerCpus: '0-11', memberCpus: '12-25', generatorCpus: '26-31' },
+  },
+  'one-router': {
+    ...{ shards: 60, routers: 1, rates: [0], parts: ['Routers'], directory: '/dev/shm' },
+    ...{ routerCpus: '0', memberCpus: '4-27', generatorCpus: '28-31' },
   },
   'one-shard': {
     ...oneShard,

@@ -64,6 +64,8 @@ class Pacer {
   // A member's come from its peers, and every waiting request needs them. See
   // journal/reply_polling.md.
   bool should_poll_replies() const { return is_paced_ && has_clients_; }
+  // True for a router.
+  bool has_clients() const { return has_clients_; }
   bool is_busy() const { return is_busy_; }
   // Whether the loop leaves new requests unread until the next tick.
   bool should_wait_for_tick(MonotonicTime now) const { return is_paced_ && now >= resume_time_; }

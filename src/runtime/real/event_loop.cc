@@ -19,6 +19,10 @@ constexpr std::size_t prefetched_owner_bytes = 384;
 // Events per turn while more are ready than a turn takes. The commands of a larger turn do not fit
 // in the CPU's cache. See journal/router_overload.md.
 constexpr std::size_t saturated_event_count = 64;
+// With many shards, one such turn has about one request for each. See journal/router_steps.md.
+constexpr int saturated_turns_per_flush = 8;
+// Slow turns must not make a shard seem slow.
+constexpr Duration max_flush_delay = 10ms;
 // Events of bulk descriptors per turn. Their requests and replies take about a quantum together.
 constexpr int bulk_event_count = 4;
 
@@ -164,8 +168,9 @@ bool EventLoop::poll_before_tick(MonotonicTime deadline) {
 }
 
 void EventLoop::poll_events() {
-  const MonotonicTime deadline =
-      end_of_turn_.empty() ? scheduler_.get_next_deadline() : MonotonicTime::min();
+  const MonotonicTime deadline = end_of_turn_.empty() && priority_end_of_turn_.empty()
+                                     ? scheduler_.get_next_deadline()
+                                     : MonotonicTime::min();
   const MonotonicTime now = scheduler_.get_recent_time();
   const bool is_paced =
       !is_saturated_ && pacer_.get_period() > Duration() && pacer_.should_wait_for_tick(now);
@@ -184,6 +189,15 @@ void EventLoop::update_pacer() {
     pacer_.suspend_ticks(now);
   }
   if (now >= pacer_.get_window_end()) pacer_.evaluate_window(now);
+}
+
+void EventLoop::update_deferral() {
+  const MonotonicTime now = scheduler_.get_recent_time();
+  if (deferred_turn_count_++ == 0) deferral_start_time_ = now;
+  if (!is_saturated_ || !pacer_.has_clients() || deferred_turn_count_ == saturated_turns_per_flush ||
+      now - deferral_start_time_ >= max_flush_delay) {
+    deferred_turn_count_ = 0;
+  }
 }
 
 void EventLoop::read_priority_descriptors() {
@@ -238,6 +252,7 @@ void EventLoop::run_turn() {
   } else {
     bulk_rotation_.observe_poll(false, scheduler_.get_recent_time());
   }
+  update_deferral();
   scheduler_.run_urgent_tasks(scheduler_.get_recent_time());
   send_output();
   scheduler_.run_long_tasks();
@@ -252,7 +267,8 @@ void EventLoop::run_turn() {
 
 void EventLoop::send_output() {
   IntrusiveList<Pollable> owners;
-  owners.swap(end_of_turn_);
+  if (deferred_turn_count_ == 0) owners.swap(priority_end_of_turn_);
+  owners.splice(owners.end(), end_of_turn_);
   while (!owners.empty()) {
     Pollable& owner = owners.front();
     owners.pop_front();

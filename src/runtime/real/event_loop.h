@@ -67,10 +67,11 @@ class EventLoop {
   void expect_input() { expects_input_ = true; }
   // Also discards the owner's events that were polled but not yet dispatched.
   void remove_descriptor(int descriptor, Pollable& owner, bool is_bulk = false);
-  // Owners with priority go first, so that other nodes work while this one sends its replies.
+  // Owners with priority go first, so that other nodes work while this one sends its replies. A
+  // saturated router serves them only once in a few turns, so that its requests share messages.
   void request_end_of_turn(Pollable& owner, bool has_priority) {
     if (owner.is_linked()) return;
-    end_of_turn_.insert(has_priority ? end_of_turn_.begin() : end_of_turn_.end(), owner);
+    (has_priority ? priority_end_of_turn_ : end_of_turn_).push_back(owner);
   }
 
   // handle_end_of_turn is called after the urgent tasks, and after the long ones. Large messages
@@ -126,6 +127,8 @@ class EventLoop {
   void dispatch_pending_events();
   void dispatch_bulk_events();
   void update_pacer();
+  // Decides whether this turn serves priority_end_of_turn_.
+  void update_deferral();
   void read_priority_descriptors();
   void send_output();
 
@@ -150,7 +153,11 @@ class EventLoop {
   bool is_transfer_phase_ = false;
   Duration transfer_time_{};
   std::map<int, Pollable*> priority_owners_;
+  IntrusiveList<Pollable> priority_end_of_turn_;
   IntrusiveList<Pollable> end_of_turn_;
+  // The consecutive turns, including this one, that have not served priority_end_of_turn_.
+  int deferred_turn_count_ = 0;
+  MonotonicTime deferral_start_time_;
 };
 
 }  // namespace waybill

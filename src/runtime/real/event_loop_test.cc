@@ -18,24 +18,28 @@ std::ptrdiff_t count_streams_with_input(const Streams& streams) {
                                [](const auto& each) { return !each->get_input().empty(); });
 }
 
-Task<> send_to_bulk_streams_first(Runtime& runtime) {
-  constexpr std::size_t stream_count = 100;
+Task<> connect_streams(Runtime& runtime, std::size_t count, Channel channel, Streams& senders,
+                       Streams& receivers) {
   Network& network = runtime.get_network();
-  Streams senders;
-  Streams receivers;
   Condition connection_accepted(runtime);
-  const auto listener = network.listen("127.0.0.1:0", Channel::client, [&](auto stream) {
-    stream->set_bulk(true);
+  const auto listener = network.listen("127.0.0.1:0", channel, [&](auto stream) {
     receivers.push_back(std::make_unique<BufferedStream>(runtime, std::move(stream)));
     connection_accepted.notify_all();
   });
   const std::string address = fmt::format("127.0.0.1:{}", (*listener)->get_port());
-  while (senders.size() < stream_count) {
-    senders.push_back(
-        std::make_unique<BufferedStream>(runtime, network.connect(address, Channel::client)));
+  for (; count > 0; --count) {
+    senders.push_back(std::make_unique<BufferedStream>(runtime, network.connect(address, channel)));
     while (receivers.size() < senders.size()) co_await connection_accepted.wait();
     while (!senders.back()->get_stream().was_connected()) co_await sleep_for(runtime, 1ms);
   }
+}
+
+Task<> send_to_bulk_streams_first(Runtime& runtime) {
+  constexpr std::size_t stream_count = 100;
+  Streams senders;
+  Streams receivers;
+  co_await connect_streams(runtime, stream_count, Channel::client, senders, receivers);
+  for (const auto& receiver : receivers) receiver->get_stream().set_bulk(true);
   receivers.back()->get_stream().set_bulk(false);
 
   for (const auto& sender : senders) sender->write("a");
@@ -47,6 +51,38 @@ Task<> send_to_bulk_streams_first(Runtime& runtime) {
 TEST(EventLoopTest, ReadsOtherStreamsBeforeABacklogOfBulkStreams) {
   RealRuntime runtime;
   runtime.run_task(send_to_bulk_streams_first(runtime));
+}
+
+// Writes a byte to another node in each turn, while `client_count` clients have input. Returns the
+// most bytes that were left unsent, and then waits without input until all have been sent.
+Task<std::size_t> measure_deferred_bytes(Runtime& runtime, std::size_t client_count) {
+  constexpr std::size_t turn_count = 22;
+  Streams senders;
+  Streams receivers;
+  co_await connect_streams(runtime, client_count, Channel::client, senders, receivers);
+  Streams node_senders;
+  Streams node_receivers;
+  co_await connect_streams(runtime, 1, Channel::internal, node_senders, node_receivers);
+  std::size_t max_bytes = 0;
+  for (std::size_t turn = 0; turn < turn_count; ++turn) {
+    for (const auto& sender : senders) sender->write("a");
+    node_senders.front()->write("a");
+    co_await yield(runtime);
+    max_bytes = std::max(max_bytes, node_senders.front()->get_stream().get_unsent_bytes());
+  }
+  EXPECT_TRUE((co_await node_receivers.front()->read_at_least(turn_count)).ok());
+  co_return max_bytes;
+}
+
+TEST(EventLoopTest, OnlyASaturatedRouterDefersItsRequestsAndOnlyForAFewTurns) {
+  RealRuntime runtime;
+  EXPECT_EQ(runtime.run_task(measure_deferred_bytes(runtime, 300)), 0);
+  Pacer::ClientHistory history;
+  runtime.get_pacer().record_client_request(history, runtime.get_monotonic_time());
+  const std::size_t deferred_bytes = runtime.run_task(measure_deferred_bytes(runtime, 300));
+  EXPECT_GE(deferred_bytes, 1);
+  EXPECT_LE(deferred_bytes, 7);
+  EXPECT_EQ(runtime.run_task(measure_deferred_bytes(runtime, 30)), 0);
 }
 
 }  // namespace

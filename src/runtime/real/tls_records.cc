@@ -202,7 +202,8 @@ Result<bool> TlsRecords::receive_records(std::span<char>& buffer) {
   std::span<char> input(scratch, partial_bytes + count);
   const std::size_t previous_space = buffer.size();
   RETURN_IF_ERROR(open_records(input, buffer));
-  if (has_backlog() || !input.empty()) get_backlog().partial_record.assign(input.data(), input.size());
+  if (has_backlog() || !input.empty())
+    get_backlog().partial_record.assign(input.data(), input.size());
   // Records with little application data must not keep the caller from its other work.
   return std::cmp_equal(count, requested_bytes) &&
          previous_space - buffer.size() >= requested_bytes / 4;
