@@ -28,9 +28,12 @@ class Pacer {
   void set_max_period(Duration period) { max_period_ = period; }
   // For a loop that follows another's decision instead of its own requests. Zero disables pacing.
   void set_fixed_period(Duration period);
-  // A router's period is shorter at a higher rate. A member's is the longest of its routers', but
+  // A router's period is shorter at a higher rate, and below the maximum because a request also
+  // waits for the tick that reads its reply. A member's is the longest that its routers allow, but
   // together with its requests' wait for the disk at most the maximum.
-  Duration get_period() const { return std::min(period_, max_period_ - disk_wait_); }
+  Duration get_period() const {
+    return std::min(period_, has_clients_ ? max_period_ * 2 / 3 : max_period_ - disk_wait_);
+  }
 
   void record_client_request(ClientHistory& history, MonotonicTime now);
   // For a request from another node, `allowed_delay` is that node's get_allowed_delay().
@@ -59,10 +62,9 @@ class Pacer {
   bool is_paced() const { return is_paced_; }
   // How long the nodes that this one calls may leave its requests unread.
   Duration get_allowed_delay() const { return is_paced_ && has_clients_ ? period_ : Duration(); }
-  // Whether the loop reads replies only at ticks and halfway between them. A router's replies come
-  // from many shards, one at a time, and each wake-up would cost both ends more than the message.
-  // A member's come from its peers, and every waiting request needs them. See
-  // journal/reply_polling.md.
+  // Whether the loop reads replies only at ticks. A router's replies come from many shards, one at
+  // a time, and each wake-up would cost both ends more than the message. A member's come from its
+  // peers, and every waiting request needs them. See journal/reply_polling.md.
   bool should_poll_replies() const { return is_paced_ && has_clients_; }
   // True for a router.
   bool has_clients() const { return has_clients_; }

@@ -39,6 +39,7 @@ class PacerTest : public ::testing::Test {
 TEST_F(PacerTest, PacesAnOpenLoopUntilItsRateFalls) {
   run_open_loop();
   EXPECT_EQ(pacer_.get_allowed_delay(), period);
+  EXPECT_EQ(pacer_.get_period(), period * 2 / 3);
   EXPECT_GT(pacer_.get_commit_interval(), 2 * period);
   EXPECT_TRUE(pacer_.should_poll_replies());
   run_clients(100, 2ms, 300ms);

@@ -154,16 +154,13 @@ bool EventLoop::poll_before_tick(MonotonicTime deadline) {
   if (now >= tick) return false;
   const bool has_work = deadline <= now;
   if (!std::exchange(expects_input_, false) && !has_work && pacer_.should_poll_replies()) {
-    const MonotonicTime poll_time = tick - pacer_.get_period() / 2;
-    // An early return after a signal only makes this poll early.
-    const timespec wake_time = to_timespec(now < poll_time ? poll_time : tick);
+    // An early return after a signal only makes this tick early.
+    const timespec wake_time = to_timespec(tick);
     ::clock_nanosleep(CLOCK_BOOTTIME, TIMER_ABSTIME, &wake_time, nullptr);
-    if (now >= poll_time) return false;
-    wait_for_events(urgent_epoll_, now, now);
-  } else {
-    // Timers that are not yet due wait for the tick too.
-    wait_for_events(urgent_epoll_, has_work ? now : tick, now);
+    return false;
   }
+  // Timers that are not yet due wait for the tick too.
+  wait_for_events(urgent_epoll_, has_work ? now : tick, now);
   return read_boot_clock() < tick;
 }
 
