@@ -75,6 +75,7 @@ The files describe the code at the time of the decision. [bugs/](bugs) has one w
 ## Router
 
 - [The router's path for one request](router_request_path.md)
+- [A router's point commands as steps](router_steps.md)
 - [Refreshing routers' maps](routing_refresh.md)
 - [A router under overload](router_overload.md)
 - [Large requests on a router's loop](router_neighbours.md)

@@ -23,3 +23,22 @@ One profile of 3 [paced](pacing.md) shards and 10 routers at 37,500 operations/s
 | Kernel TLS | Could not be measured: the kernels at hand have no `CONFIG_TLS`. |
 | A record layer of our own after OpenSSL's handshake | Not built. It could save at most the 10.3%, which removes one CPU in ten, and it would have to implement alerts, key updates and TLS 1.2. |
 | A BIO on `recv` and `send`; AES-128 instead of AES-256 | Not built. About 1% each, by the profile. |
+
+## A record layer after all
+
+At the real fan-out nothing shares a record, and each session's state is cold. There TLS added about 28 µs to a router's 42, far more than the profile above
+suggests. So `TlsRecords` now protects the records of TLS 1.3, as kernel TLS would. OpenSSL still does the handshake, the ciphers, HMAC and all of TLS 1.2. The
+layer has framing, nonces, key updates, alerts and the skipping of session tickets, in about 300 lines. It sends no alerts. The traffic secrets come
+from the key log callback, which is OpenSSL 3.0's only interface to them, and the `SSL` object is freed after the handshake.
+
+| Router before 60 shards, with TLS and logins, one run on a quiet 32-core guest | µs per operation |
+|---|---|
+| Release 0.2.0 | About 86 |
+| Point commands as [steps](router_steps.md), with OpenSSL's records | About 71 |
+| **With `TlsRecords`**, and the owner index, which gains 0.4 without TLS | **55.2** |
+
+A second round was discarded, because the hypervisor withheld 12 to 18 CPUs. The members use the same code, and were not measured. In a profile on a busy host
+TLS still took about 7 µs of user time: 3 in AES-GCM, and 2 in the look-ups of parameters by name that OpenSSL's `EVP` interface makes for each record.
+
+`security/tls_test.cc` runs the layer against OpenSSL's, in both roles and with each suite. My first version returned at most 64 KiB per read, although more had arrived. A stream
+recognizes a large transfer by the size of its reads, so by my reading a paced router would have advanced one only once per tick.

@@ -1,0 +1,76 @@
+# A router's point commands as steps
+
+## Problem
+
+Before 60 shards, at its design rate of 3,750 operations/s, a router took about 48 µs per operation, half of it in its own code. The same code takes 7.5 µs
+when it is saturated: a paced router sleeps between ticks, and wakes with cold caches. No function had more than 2% of the profile. A read had five coroutine
+frames and 16 allocations, and an update six frames and 25 allocations.
+
+System calls were already at their minimum of two `recv` and two `send` per operation, with 0.2 more for sleeping and polling.
+
+## Method
+
+Two hosts gave the figures, and they must not be mixed.
+
+- **Paired:** two routers of different builds share one CPU and one generator before 60 shards, on a 32-core Intel guest whose other CPUs, and this one's idle
+  time, were compiling. A profile splits their time. Equal builds differ by up to 2%.
+- **Quiet:** `benchmarks/fan_out.js` on an idle 32-core guest.
+
+## What was built
+
+An `Operation` is a plain function that returns its result, or the condition or the task that it waits for. The connection's coroutine waits and calls it
+again. `PointRead`, `WriteExecutor` and the call to a shard are operations. A first attempt that is answered within 30 ms needs no other frame; retries, discovery,
+large documents and statements on several shards remain tasks, which the same step function starts. The simulator forces each of those tasks at random.
+
+| Change, in order | Paired: user µs | Paired: total | Quiet: µs |
+|---|---|---|---|
+| Before | 21.3 | | About 48, on another guest; release 0.2.0 takes 67.2 |
+| Steps; pooled buffers and messages; the document copied once; no search for the shard or its connection; fewer readings of the clock | 16.9 | -10% | 42.5 |
+| An index of 8-byte prefixes for the key's owner; a prefetch of a stream's handler | -1.2 | -3% | 42.1 |
+
+The parts of each row were not measured separately. The owner's look-up fell from about 1.3 µs to 0.4 at 4,800 ranges. A read now allocates nothing, and an
+update only the string of its session; `router/allocation_test.cc` asserts both.
+
+The state of a command comes from a pool, most recently used first, and does not belong to its connection. [With thousands of connections](router_overload.md#cold-buffers),
+memory that a connection keeps is colder than any other.
+
+## What was not kept
+
+| Option | Result |
+|---|---|
+| A fixed binary layout for point requests and replies | Written, and dropped before it ran. Reused messages allocate nothing either, and Protocol Buffers now take about 0.6 µs of a read. A shard must parse them for release 0.2.0 in any case, so every field of the header would have had two encodings. Only a read's reply is parsed by hand, because that saves a copy of the document. |
+| Prefetching the 178 KB of hot code after each sleep | It saved 1.2 µs and took 3.3. I had expected instruction misses in L2 to be most of the cost. |
+| Huge pages for the code | Paired, no change |
+| Huge pages for a small heap | Paired, -5% in one run; quiet, 41.2 µs against 42.1. Not worth 4 MB in each router, or a rule for when to use them. |
+| One pass that both validates and parses the command | Not built. Validation takes 0.5 µs, and I estimate that half of that is for inserted documents, which no other pass reads. |
+| Edge-triggered polling, and shards' sockets in only one epoll set | Not built. A descriptor is polled about twice per message, so this would save an estimated 1 µs. The rotation of a saturated loop and large transfers rely on level triggering. |
+
+With a process that only spins on the routers' CPU, which keeps the compilers off it, the same build took 26 µs instead of 40, and 10 of user time instead of 17. So
+much of the remaining cost depends on what else runs on a router's core.
+
+## Other requests
+
+Paired, one run each, against the commit before the steps. The last column is against the row's previous result.
+
+| Request | Router µs: before, after | With `await_calls` and a first follower attempt as steps |
+|---|---|---|
+| A projected read | 54.7, 48.0 | |
+| `findAndModify` | 79.0, 69.4 | |
+| A follower read | 68.6, 62.2 | -6% |
+| `$in` with 1 to 30 keys | 678, 643 | -4% |
+| 30 updates | 1,029, 988 | -4% |
+| 30 inserts | 1,856, 1,952 (1,528 and 1,530 in its profile) | |
+| The depot mix | 103, 90 | |
+
+The last four ran at low rates, and the three batches unpaced. A command with many shards still takes about 20 µs of user time for each of them, which is the largest remaining gap.
+Its planning can exceed a quantum, and its calls then travel as bulk work, in fragments and with credits.
+
+## A saturated router
+
+@@SATURATED@@
+
+## What stands in the way now
+
+Of 38 µs in the paired profile, sending takes 15.6, receiving 3.1, epoll 2.2 and the entry to the kernel 1.4. Of the 15.4 µs of user time, the 60 hottest instructions have a third,
+nearly all at a first load of a shard's, a connection's or a buffer's memory. The rest is spread over 2,000 addresses. The number of
+[wake-ups](reply_polling.md#one-poll-per-shorter-tick) matters more than any of them.
