@@ -191,7 +191,8 @@ void EventLoop::update_pacer() {
 void EventLoop::update_deferral() {
   const MonotonicTime now = scheduler_.get_recent_time();
   if (deferred_turn_count_++ == 0) deferral_start_time_ = now;
-  if (!is_saturated_ || !pacer_.has_clients() || deferred_turn_count_ == saturated_turns_per_flush ||
+  if (!is_saturated_ || !pacer_.has_clients() ||
+      deferred_turn_count_ == saturated_turns_per_flush ||
       now - deferral_start_time_ >= max_flush_delay) {
     deferred_turn_count_ = 0;
   }

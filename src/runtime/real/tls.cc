@@ -68,7 +68,10 @@ void TlsSession::finish_handshake() {
   CHECK(SSL_set_app_data(session, nullptr) == 1);
   const SSL_CIPHER* suite = SSL_get_current_cipher(session);
   const int cipher_id = SSL_CIPHER_get_cipher_nid(suite);
-  if (SSL_version(session) != TLS1_3_VERSION ||
+  const int fragment_mode = SSL_SESSION_get_max_fragment_length(SSL_get_session(session));
+  const bool has_fragment_limit = fragment_mode >= TLSEXT_max_fragment_length_512 &&
+                                  fragment_mode <= TLSEXT_max_fragment_length_4096;
+  if (SSL_version(session) != TLS1_3_VERSION || has_fragment_limit ||
       (cipher_id != NID_aes_128_gcm && cipher_id != NID_aes_256_gcm &&
        cipher_id != NID_chacha20_poly1305)) {
     SSL_set_read_ahead(session, 1);

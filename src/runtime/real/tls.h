@@ -49,7 +49,7 @@ class TlsSession {
 
   // OpenSSL's key log callback, which is its only interface to the secrets.
   static void record_secret(const ssl_st* session, const char* line);
-  // Replaces session_ with records_ if the connection has TLS 1.3.
+  // Replaces session_ with records_ if the connection has TLS 1.3 and records of full size.
   void finish_handshake();
   Result<std::size_t> convert_result(int result, std::size_t byte_count) const;
 
