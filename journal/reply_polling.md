@@ -64,3 +64,17 @@ The primaries' gain is partly one of loopback. Over a real network the receiver'
 
 The floor for this topology is 52 µs, so 88 to 102 is 1.7 to 2 times the limit. A primary's profile is flat: no function of its own has more than 2.2%. About half of its
 time is cold user code, spread over coroutine frames, protobuf messages and allocations. Removing those is the remaining 25 to 30 µs.
+
+## One poll per shorter tick
+
+With point commands [as steps](router_steps.md), a third poll per tick cost 5.7 µs per operation (47.8 against 42.1) and lowered the read p50 by 0.2 ms. That suggested
+64 µs per wake-up, so I tried fewer: one poll of requests and replies together, at a shorter period. Members keep their period.
+
+| Router slice, the undisturbed runs on a slower guest | µs per operation | Read p50 / p99, ms |
+|---|---|---|
+| Ticks of 3 ms, and a poll between them | 48.1 | 4.93 / 8.06 |
+| Ticks of 2.25 ms | 47.6 to 48.3 | 5.12 / 7.9 |
+| **Ticks of 2 ms** | 47.2 to 47.7 | 4.80 / 6.9 |
+
+I had expected 2 µs less, and there is no gain beyond the noise: the request's code is now also cold at every wake-up. Ticks of 2 ms were chosen because they lower the
+latency and remove the second kind of poll. A router whose ticks are already shorter, above 8,000 requests/s, now polls half as often; that case was not measured.

@@ -62,15 +62,29 @@ Paired, one run each, against the commit before the steps. The last column is ag
 | 30 inserts | 1,856, 1,952 (1,528 and 1,530 in its profile) | |
 | The depot mix | 103, 90 | |
 
-The last four ran at low rates, and the three batches unpaced. A command with many shards still takes about 20 µs of user time for each of them, which is the largest remaining gap.
+The three kinds of batch ran at rates too low for pacing, and the depot mix at 1,500 operations/s per router. A command with many shards still takes about 20 µs of user time for each of them, which is the largest remaining gap.
 Its planning can exceed a quantum, and its calls then travel as bulk work, in fragments and with credits.
 
 ## A saturated router
 
-@@SATURATED@@
+A saturated loop serves 64 clients in a turn, so before 60 shards nearly every request was still a message of its own. Such a router now sends to other nodes
+only in every eighth turn, or after 10 ms. It stops deferring as soon as a turn finds fewer ready clients.
+
+| `fan_out.js --shapes one-router`, quiet, two runs | Operations/s | Read p50 / p99, ms |
+|---|---|---|
+| Release 0.2.0 | 32,800 | 122 / 148 |
+| Steps, sending in every turn | 35,000 | 44 / 856 |
+| In every fourth turn | 39,200 | 44 / 705 |
+| **In every eighth turn** | **44,100** | 45 / 590 |
+
+The limit of 10 ms was added afterwards, and is not in these figures; eight turns took about 12 ms. Longer deferrals were not tried. The latencies are those of 4,000 connections in a closed loop. The
+long tail does not come from the deferral, since the second row has it too; its likely cause is the [backlog of excess requests](admission_control.md). On the busy host, with the router limited to a third of a CPU, I had seen no gain.
+
+Ticks of up to 48 requests instead of 16 lowered the cost of 3 shards and 6 routers at 156,250 operations/s from 56.3 to 47.9 µs. They also raised the read p50 from 2.4 to 4.4 ms,
+and the p99 from 7.6 to 10.6, so they were not taken.
 
 ## What stands in the way now
 
 Of 38 µs in the paired profile, sending takes 15.6, receiving 3.1, epoll 2.2 and the entry to the kernel 1.4. Of the 15.4 µs of user time, the 60 hottest instructions have a third,
-nearly all at a first load of a shard's, a connection's or a buffer's memory. The rest is spread over 2,000 addresses. The number of
-[wake-ups](reply_polling.md#one-poll-per-shorter-tick) matters more than any of them.
+nearly all at a first load of a shard's, a connection's or a buffer's memory. The rest is spread over 2,000 addresses. Fewer
+[wake-ups](reply_polling.md#one-poll-per-shorter-tick) gained nothing either.

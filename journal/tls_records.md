@@ -41,4 +41,5 @@ A second round was discarded, because the hypervisor withheld 12 to 18 CPUs. The
 TLS still took about 7 µs of user time: 3 in AES-GCM, and 2 in the look-ups of parameters by name that OpenSSL's `EVP` interface makes for each record.
 
 `security/tls_test.cc` runs the layer against OpenSSL's, in both roles and with each suite. My first version returned at most 64 KiB per read, although more had arrived. A stream
-recognizes a large transfer by the size of its reads, so by my reading a paced router would have advanced one only once per tick.
+recognizes a large transfer by the size of its reads, so by my reading a paced router would have advanced one only once per tick. It also ignored the `max_fragment_length` extension, so a client that
+used it failed on long replies. Such a connection now keeps OpenSSL's records.
