@@ -52,16 +52,17 @@ much of the remaining cost depends on what else runs on a router's core.
 
 Paired, one run each, against the commit before the steps. The last column is against the row's previous result.
 
-| Request | Router µs: before, after | With `await_calls` and a first follower attempt as steps |
+| Request | Router µs: before, after | With `await_calls` that needs no task group |
 |---|---|---|
 | A projected read | 54.7, 48.0 | |
 | `findAndModify` | 79.0, 69.4 | |
-| A follower read | 68.6, 62.2 | -6% |
+| A follower read | 68.6, 62.2 | |
 | `$in` with 1 to 30 keys | 678, 643 | -4% |
 | 30 updates | 1,029, 988 | -4% |
 | 30 inserts | 1,856, 1,952 (1,528 and 1,530 in its profile) | |
 | The depot mix | 103, 90 | |
 
+Sending a follower read's first attempt without a coroutine gained a further 6%, but is not merged with the selection of near members.
 The three kinds of batch ran at rates too low for pacing, and the depot mix at 1,500 operations/s per router. A command with many shards still takes about 20 µs of user time for each of them, which is the largest remaining gap.
 Its planning can exceed a quantum, and its calls then travel as bulk work, in fragments and with credits.
 

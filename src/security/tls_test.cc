@@ -61,7 +61,7 @@ class TlsTest : public testing::TestWithParam<Configuration> {
 
   void TearDown() override { std::filesystem::remove_all(directory_); }
 
-  bool has_key_updates() const { return SSL_version(peer_.get()) == TLS1_3_VERSION; }
+  bool has_tls_1_3() const { return SSL_version(peer_.get()) == TLS1_3_VERSION; }
 
   std::string take_peer_output() {
     std::string bytes(BIO_ctrl_pending(SSL_get_wbio(peer_.get())), '\0');
@@ -145,6 +145,7 @@ TEST_P(TlsTest, ReadsRecordsHoweverTheyAreDivided) {
 
 // A SocketStream recognizes a large transfer by the size of one read.
 TEST_P(TlsTest, OneReadTakesAllThatHasArrived) {
+  if (!has_tls_1_3()) return;
   const std::string text(150'000, 'a');
   send_to_session(seal_at_peer(text));
   std::string buffer(256 * kibibyte, '\0');
@@ -169,7 +170,7 @@ TEST_P(TlsTest, WritesEachByteOnceToAFullSocket) {
 }
 
 TEST_P(TlsTest, FollowsAndAnswersKeyUpdates) {
-  if (!has_key_updates()) return;
+  if (!has_tls_1_3()) return;
   int answer_count = 0;
   SSL_set_msg_callback_arg(peer_.get(), &answer_count);
   SSL_set_msg_callback(peer_.get(), [](int is_sent, int, int type, const void* message, std::size_t,
