@@ -50,7 +50,7 @@ much of the remaining cost depends on what else runs on a router's core.
 
 ## Other requests
 
-Paired, one run each, against the commit before the steps. The last column is against the row's previous result.
+Paired, one run each, against the commit before the steps. The last column is against the row's previous result, and is of a change that is not merged.
 
 | Request | Router µs: before, after | With `await_calls` that needs no task group |
 |---|---|---|
@@ -62,7 +62,7 @@ Paired, one run each, against the commit before the steps. The last column is ag
 | 30 inserts | 1,856, 1,952 (1,528 and 1,530 in its profile) | |
 | The depot mix | 103, 90 | |
 
-Sending a follower read's first attempt without a coroutine gained a further 6%, but is not merged with the selection of near members.
+Sending a follower read's first attempt without a coroutine gained a further 6%, and is not merged either.
 The three kinds of batch ran at rates too low for pacing, and the depot mix at 1,500 operations/s per router. A command with many shards still takes about 20 µs of user time for each of them, which is the largest remaining gap.
 Its planning can exceed a quantum, and its calls then travel as bulk work, in fragments and with credits.
 

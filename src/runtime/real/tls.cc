@@ -144,6 +144,9 @@ Result<TlsContext> TlsContext::create(const TlsFiles& files, bool is_mutual) {
   // disconnection. Every message states its length, so a truncated one is never used.
   SSL_CTX_set_options(context,
                       SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET | SSL_OP_IGNORE_UNEXPECTED_EOF);
+  // The system configuration can enable it, and the kernel would then reuse the nonces of
+  // TlsRecords.
+  SSL_CTX_clear_options(context, SSL_OP_ENABLE_KTLS);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_num_tickets(context, 0);
   SSL_CTX_set_keylog_callback(context, TlsSession::record_secret);
