@@ -39,6 +39,9 @@ The files describe the code at the time of the decision. [bugs/](bugs) has one w
 ## Replication
 
 - [No loss without consent](consent_to_loss.md)
+- [Evidence of a loss from outside the disks](commit_evidence.md)
+- [Replacing dead members without an operator](spares.md)
+- [Zones: preferred primaries, near reads and a sole survivor](zones.md)
 - [The cluster's UUID and version](cluster_identity.md)
 - [Few syncs and few messages per write](group_commit.md)
 - [Shipping the log as a stream](log_shipping.md)
@@ -50,6 +53,9 @@ The files describe the code at the time of the decision. [bugs/](bugs) has one w
 - [Telling an emptied replica set from the original](set_identity.md)
 - [The cluster's UUID and version](cluster_identity.md)
 - [No loss without consent](consent_to_loss.md)
+- [Evidence of a loss from outside the disks](commit_evidence.md)
+- [Replacing dead members without an operator](spares.md)
+- [Zones: preferred primaries, near reads and a sole survivor](zones.md)
 - [Rebuilding a follower while it pulls](rebuild.md)
 - [The backlog after a failover](failover_backlog.md)
 - [Spreading primaries over hosts](primary_placement.md)
@@ -100,6 +106,7 @@ The files describe the code at the time of the decision. [bugs/](bugs) has one w
 ## Backups and change streams
 
 - [A consistent cut without stopping migrations](backup.md)
+- [Backups of terabytes](backup_at_size.md)
 - [The record of changes](change_log.md)
 - [The cost of a change stream and of the archive](change_stream_cost.md)
 - [History by time](log_retention.md)
@@ -120,6 +127,7 @@ The files describe the code at the time of the decision. [bugs/](bugs) has one w
 
 - [Where the time goes at the full size](where_the_time_goes.md)
 - [Baseline](baseline.md)
+- [Valkey behind proxies as the peer for the main job](valkey_peer.md)
 - [The fewest CPUs: results and what is still missing](fewest_cpus.md)
 - [The tail at 70% load](tail_latency.md)
 - [The peak on separate machines](multi_host.md)

@@ -139,8 +139,9 @@ A file is in key order, but its keys come from all ranges, so a range of 32,000 
 ## Tests
 
 `ValueFileEngineTest` cuts the power at each file system call of conversions, write-backs, collections, a checkpoint and a start. Deliberate bugs that it or `ValueFilesOnRocksDbTest` catches: no sync of a file,
-unmarked keys, unmarked ranges, a skipped unreadable record, deleting the files of a commit in doubt, deleting a victim under a snapshot, and opening an earlier state without its files. **A missing sync of the
-directory is not caught:** the simulated disk keeps directory operations in order, and the key engine syncs the same directory.
+unmarked keys, unmarked ranges, a skipped unreadable record, deleting a victim under a snapshot, and opening an earlier state without its files. **A missing sync of the
+directory is not caught:** the simulated disk keeps directory operations in order, and the key engine syncs the same directory. Deleting the files of a commit in doubt was not caught at first; its test was
+strengthened, but that bug has not been tried again.
 
 ## Other options
 

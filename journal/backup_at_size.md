@@ -1,0 +1,31 @@
+# Backups of terabytes
+
+## Problem
+
+At 2 GB on two shards, a backup copied 75 MiB/s per shard without compression, a restore loaded 23 MiB/s per shard, and a roll-forward used one core. Each started
+from the beginning after an interruption. At 4 TB, each takes hours, so an interruption is likely.
+
+## Options
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| Concurrency within a shard | Up to four files per shard, each of a run of ranges. A restore and a verification then have four streams per shard with no code of their own. A collection of one range still has one. | A pipeline of scan, compression and sync in one file, which would have helped only the backup |
+| Compression | Zstandard level 1 in frames of whole documents, which `zstd -d` reads. The benchmark's shipments shrink to a quarter. | An option: the fault tests would then cover only one of two formats. Before `finalize-upgrade` the files stay plain, for a rollback. |
+| Continuing a backup | The manifest so far is saved every 2 s, and the members keep the cut for 10 minutes. | A new cut for the remaining files, which is not one moment. Holding every cut for 10 minutes: a member holds only four. |
+| One writer per directory | A locked file | The former claim file, which cannot tell a killed writer from a running one |
+| Continuing a restore | A local file with the number of loaded batches of each file. Later batches ignore duplicate keys. | Retry records with fixed session names, which expire after 30 minutes |
+| Roll-forward | Threads read shards and files, and replay partitions by the hash of `_id`. | Partitions by key range, which would not need to rewrite the backup's documents, but which re-keying and increasing keys unbalance |
+| The time of the last backup | A gauge in the config members' memory; the alert reads its earlier samples. | A new kind of config log entry |
+
+## What failed
+
+- With 128 MiB per thread, a roll-forward of 7 million small documents took 1,848 MiB. The threads now share one budget. Above about 70 GB the partitions'
+  write buffers would exceed it, so their number then grows with the square root of the size.
+- A resumed restore first skipped every finished collection. After the operator had dropped the database, it would have exited with 0 and without them.
+- The progress file first named its backup by time alone. Two roll-forwards to one time can divide their documents differently, so it now holds a checksum of the files.
+
+## Result
+
+[The manual](../docs/backup.md#speed) has the figures. The earlier ones above are of another host and method, and the gain of each change alone was not measured.
+All three goals are missed. A restore inserts through each primary's log, and probably needs files that members ingest. A roll-forward cannot be continued, and
+there is no object storage.
