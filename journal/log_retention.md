@@ -17,6 +17,10 @@ behind failed with code 286, and a stopped archiver left a gap.
 A condensed segment keeps an empty entry for each omitted one, so indexes, times and the readers' code are unchanged. It must never reach a follower. Rather than
 guard each reader of the log, the log's base index moves past it, and it joins a separate `History` that only `read_applied_entries` reads.
 
+The first version kept every fragment of a large write, because the log cannot see whether a fragment holds a change record. So a move of documents above
+256 KiB still displaced the history, as did a re-keying and `restore --shard`. The fragments' keys now say so, in a bit that release 0.2.0 ignores, and
+readers skip the fragments of a write without changes.
+
 ## What an hour of log would have cost elsewhere
 
 | Cost | Remedy |

@@ -4,7 +4,7 @@
 #include "base/bytes.h"
 #include "messages/change_reader.h"
 #include "replication/log/segment.h"
-#include "shard/state/log_entry.h"
+#include "shard/state/fragment_log.h"
 
 namespace waybill::simulation {
 namespace {
@@ -16,6 +16,7 @@ bool needs_entry_before(const replication::Record& record, LogIndex index) {
   if (record.kind != replication::EntryKind::command) return false;
   return std::ranges::any_of(shard::view_payload(record.payload).value(), [&](const auto& view) {
     return view.kind == shard::MutationKind::consume_fragment &&
+           shard::is_change_fragment(view.key) &&
            load_little_endian<LogIndex>(view.value.data()) < index;
   });
 }

@@ -2,6 +2,7 @@
 
 #include "document/builder.h"
 #include "runtime/executor.h"
+#include "shard/state/fragment_log.h"
 #include "shard/state/storage_keys.h"
 #include "storage/store/sorted_run.h"
 
@@ -198,6 +199,11 @@ Task<Status> decode_payload_records(RecordDecoder decode, const messages::Change
   std::uint32_t ordinal = 0;
   decode({mutations.begin(), next}, request, ordinal, reply);
   if (next == mutations.end()) co_return Status();
+  if (!is_change_fragment(next->key)) {
+    // The log may have omitted these fragments.
+    decode({next, mutations.end()}, request, ++ordinal, reply);
+    co_return Status();
+  }
 
   std::vector<Fragment> fragments;
   for (; next != mutations.end() && is_consumption(*next); ++next) {
@@ -233,7 +239,7 @@ std::string encode_change_record(const Schema& schema, const Mutation& mutation,
 
 bool lacks_changes(std::string_view payload) {
   return !may_contain_mutation(payload, [](const MutationView& mutation) {
-    return mutation.kind == MutationKind::change_record || mutation.key.starts_with(fragment_tag);
+    return mutation.kind == MutationKind::change_record || is_change_fragment(mutation.key);
   });
 }
 

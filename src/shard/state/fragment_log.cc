@@ -10,6 +10,9 @@
 namespace waybill::shard {
 namespace {
 
+// Set in the write_number of a write that has no change records.
+constexpr std::uint64_t no_changes_flag = std::uint64_t{1} << 63;
+
 std::string make_term_prefix(replication::Term term) {
   std::string prefix(fragment_tag);
   append_big_endian(prefix, to_underlying(term));
@@ -53,9 +56,15 @@ Task<Result<storage::Value>> read_fragment(LogContext& context, const Mutation& 
 
 }  // namespace
 
-std::string FragmentRegistry::allocate_prefix(replication::Term term) {
+bool is_change_fragment(std::string_view key) {
+  constexpr std::size_t number_offset = fragment_tag.size() + sizeof(replication::Term);
+  return key.starts_with(fragment_tag) && key.size() >= number_offset + sizeof(no_changes_flag) &&
+         (load_big_endian<std::uint64_t>(key.data() + number_offset) & no_changes_flag) == 0;
+}
+
+std::string FragmentRegistry::allocate_prefix(replication::Term term, bool has_changes) {
   std::string prefix = make_term_prefix(term);
-  append_big_endian(prefix, ++write_count_);
+  append_big_endian(prefix, ++write_count_ | (has_changes ? 0 : no_changes_flag));
   return prefix;
 }
 
@@ -88,10 +97,12 @@ LoggedFragments::~LoggedFragments() {
   if (!prefix_.empty()) registry_.abandon_fragments(prefix_);
 }
 
-Task<Status> LoggedFragments::commit_fragments(std::vector<storage::Value> fragments) {
+Task<Status> LoggedFragments::commit_fragments(std::span<const Mutation> mutations,
+                                               std::vector<storage::Value> fragments) {
   CHECK(prefix_.empty(), "a write has already logged {} fragments", consumptions_.size());
   CO_ASSIGN_OR_RETURN(const replication::Term term, context_.replica.check_primary());
-  prefix_ = registry_.allocate_prefix(term);
+  const auto has_record = [](const Mutation& mutation) { return !mutation.change_record.empty(); };
+  prefix_ = registry_.allocate_prefix(term, std::ranges::any_of(mutations, has_record));
   WriteBatch write_batch(context_);
   for (storage::Value& fragment : fragments) {
     Mutation consumption{MutationKind::consume_fragment, prefix_};

@@ -16,7 +16,7 @@ class FragmentRegistry {
  public:
   explicit FragmentRegistry(Runtime& runtime) : abandoned_(runtime) {}
 
-  std::string allocate_prefix(replication::Term term);
+  std::string allocate_prefix(replication::Term term, bool has_changes);
   void abandon_fragments(std::string_view prefix);
   // The primary's task. It never returns.
   Task<> run_cleanup(LogContext& context);
@@ -36,8 +36,9 @@ class LoggedFragments {
   LoggedFragments& operator=(const LoggedFragments&) = delete;
   ~LoggedFragments();
 
-  // Commits the result of encode_fragments. Call it once.
-  Task<Status> commit_fragments(std::vector<storage::Value> fragments);
+  // Commits the result of encode_fragments for `mutations`. Call it once.
+  Task<Status> commit_fragments(std::span<const Mutation> mutations,
+                                std::vector<storage::Value> fragments);
   // Takes and stages `mutations`, which the committed fragments encode. Requires the term of that
   // commit, and that the entry consumes no other write's fragments.
   void stage_mutations(WriteBatch& write_batch, std::span<Mutation> mutations);
@@ -54,6 +55,10 @@ class LoggedFragments {
 // With `replay`, the Store precedes the entry, so fragments come from the log unless it is trimmed.
 Task<Status> expand_fragments(LogContext& context, std::vector<Mutation>& mutations,
                               const replication::RangeReplay* replay = nullptr);
+
+// True if `key` names a fragment of a write that may have change records. Readers of changes need
+// no other fragment, such as those of a migration's copy.
+bool is_change_fragment(std::string_view key);
 
 inline bool is_fragment_consumption(const Mutation& mutation) {
   return mutation.kind == MutationKind::consume_fragment;

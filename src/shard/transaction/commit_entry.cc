@@ -104,7 +104,8 @@ Task<Status> append_commit_entry(TransactionContext& context, WriteBatch& write_
     if (!plan.fragments.empty()) {
       WAYBILL_PROBE(context.runtime, "transaction_committed_in_fragments");
       fragments.emplace(context, context.document_writer.get_fragment_registry());
-      CO_RETURN_IF_ERROR(co_await fragments->commit_fragments(std::move(plan.fragments)));
+      CO_RETURN_IF_ERROR(
+          co_await fragments->commit_fragments(plan.mutations, std::move(plan.fragments)));
     }
     if (write_batch.lacks_capacity()) CO_RETURN_IF_ERROR(co_await write_batch.wait_for_capacity());
     const WriteBatch::Step step = [&]() -> Status {

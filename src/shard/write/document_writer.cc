@@ -281,7 +281,7 @@ class DeferredWrite final : public WriteBatch::Preparation {
     }
     if (write.fragments.empty()) co_return Status();
     co_return co_await attempt.fragments.emplace(context_, state_.fragments)
-        .commit_fragments(std::move(write.fragments));
+        .commit_fragments(write.plan.mutations, std::move(write.fragments));
   }
 
   LogContext& context_;
