@@ -146,7 +146,28 @@ async function isUniqueKeyTransfer(mismatch) {
   return hasSameState && isActualEqual(mismatch, reply);
 }
 
+/**
+ * MongoDB's $graphLookup caches a value's matches for later input documents, but only those that
+ * hold the value itself. A document that is the only input gets all matches.
+ * @param {Mismatch} mismatch
+ */
+async function isIncompleteGraphCache(mismatch) {
+  const { request, expected, runReference } = mismatch;
+  /** @type {Document[]} */
+  const pipeline = request.pipeline ?? [];
+  const index = pipeline.findIndex((stage) => stage.$graphLookup);
+  if (index < 0 || hasError(expected)) return false;
+  const documents = [];
+  for (const $skip of expected.get('documents').keys()) {
+    const selection = [{ $sort: { _id: 1 } }, { $skip }, { $limit: 1 }];
+    const stages = pipeline.toSpliced(index, 0, ...selection);
+    documents.push(...(await runReference({ ...request, pipeline: stages })).get('documents'));
+  }
+  return isActualEqual(mismatch, new Map([['documents', documents]]));
+}
+
 const recognizers = {
+  incomplete_graph_cache: isIncompleteGraphCache,
   projection_before_sort: isProjectionBeforeSort,
   rounding_overflow: isRoundingOverflow,
   inexact_total: isInexactTotal,

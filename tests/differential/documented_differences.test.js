@@ -7,7 +7,7 @@ import { Scenario } from './scenario.js';
 
 let cluster;
 let reference;
-let seed = 0;
+const collection = 'parcels';
 
 before(async () => {
   [cluster, reference] = await Promise.all([
@@ -35,6 +35,28 @@ const cases = {
     ],
     command: { name: 'find', fields: { sort: { 'b.c': 1 }, projection: { 'b.c': 1 } } },
     corruptReply: (reply) => reply.get('documents').reverse(),
+  },
+  incomplete_graph_cache: {
+    documents: [
+      { _id: 1, b: [{ c: null }], start: null },
+      { _id: 2, b: [{ c: 1 }, { d: 1 }], start: null },
+    ],
+    command: {
+      name: 'aggregate',
+      fields: {
+        pipeline: [
+          {
+            $graphLookup: {
+              ...{ from: collection, startWith: '$start', connectFromField: 'none' },
+              ...{ connectToField: 'b.c', as: 'r' },
+            },
+          },
+          { $project: { count: { $size: '$r' } } },
+        ],
+        cursor: {},
+      },
+    },
+    corruptReply: makeResultSetter('count', 'int:1'),
   },
   rounding_overflow: {
     documents: [{ _id: 1, a: -2147483648 }],
@@ -75,8 +97,10 @@ const cases = {
 };
 
 async function runCase({ documents, command }, changeReply) {
-  const scenario = new Scenario(++seed, { port: cluster.basePort }, reference.port);
+  const scenario = new Scenario(1, { port: cluster.basePort }, reference.port);
+  scenario.name = collection;
   try {
+    await scenario.checkCommand(0, { name: 'drop', fields: {} });
     const indexes = [{ key: { a: 1 }, name: 'a_1', unique: true, sparse: true }];
     await scenario.checkCommand(0, { name: 'insert', fields: { documents }, isWrite: true });
     await scenario.checkCommand(1, { name: 'createIndexes', fields: { indexes } });

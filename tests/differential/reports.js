@@ -94,8 +94,7 @@ function generateGraphLookup(random, from) {
     from,
     startWith: `$${start}`,
     connectFromField,
-    // What null reaches through an array of documents depends on MongoDB's cache.
-    connectToField: random.choose([...fieldNames, '_id']),
+    connectToField: random.choose([generatePath(random, 10), '_id']),
     as: 'r',
     ...random.maybe(50, { maxDepth: random.drawInteger(3) }),
     ...random.maybe(50, { depthField: 'depth' }),
