@@ -19,6 +19,14 @@ Concurrency at every level of nested joins was a mistake: three levels ran 4,096
 The differential test disproved two guesses about `$graphLookup`. MongoDB follows null only to documents that have the field, unlike `$lookup`. It
 also follows a regular expression to the strings that match it, which is now a documented difference.
 
+With a dotted `connectToField`, 84 of 50,000 generated commands differed, and the generator at first avoided such paths. The cause is MongoDB's cache. The first
+input document that asks for null also gets the documents in which one element of an array lacks the field. Later ones get only the documents that hold null itself.
+Each of the 84 answers equals MongoDB's when every input document is sent alone, so the generator has those paths again, and the test makes that comparison.
+
+The join summed its subqueries' memory after each fetch, but a sort on the router loaded all its input within one fetch. So 16 sorts of 48 MB took a router with a
+limit of 96 MiB above 512 MiB. A sort now returns after each round. A ledger with one entry for each source was not built: a source outlives its command, so
+it could not remove its entry.
+
 ## One sorter
 
 Sorts, groups and `$bucketAuto` share `ExternalSorter`. A group that exceeds its memory writes its partial states, in the form that shards already

@@ -116,6 +116,7 @@ class Dispatcher {
   // The operation returns partial results without another attempt. If a shard has stalled it, the
   // table is revalidated in the background, because that shard may have been removed.
   void skip_retry();
+  bool has_failed_attempt() const { return !attempt_status_.ok(); }
 
   // True if the calls to `shard` that a read with `settings` would make have been failing.
   bool is_shard_failing(ShardId shard, const ReadSettings& settings) const;

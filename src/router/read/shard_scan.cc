@@ -71,6 +71,7 @@ Task<Status> ShardScan::fetch_documents(Context& context, std::size_t requested_
   CHECK(!is_exhausted(), "the scan is exhausted after returned_count={}", returned_count_);
   Dispatcher dispatcher(context, collection_name_);
   while (needs_round()) {
+    const std::size_t old_buffered_bytes = has_unsorted_stream_ ? get_buffered_bytes() : 0;
     Status status = co_await advance_streams(context, dispatcher, requested_count);
     if (!status.ok()) {
       const bool is_outage = is_internal_code(status.error().code) && !context.admission.is_shed;
@@ -78,8 +79,13 @@ Task<Status> ShardScan::fetch_documents(Context& context, std::size_t requested_
       dispatcher.record_progress();
     }
     if (is_ordered_ && !spilled_sort_) CO_RETURN_IF_ERROR(co_await sort_buffers(context));
-    if (!spilled_sort_) continue;
-    CO_RETURN_IF_ERROR(co_await spill_buffers(context));
+    if (spilled_sort_) CO_RETURN_IF_ERROR(co_await spill_buffers(context));
+    // A sort returns whenever it has grown, so that a join can charge the sum of its subqueries.
+    // After a failed call it continues, because the dispatcher holds the deadline of the retries.
+    if (has_unsorted_stream_ && needs_round() && get_buffered_bytes() > old_buffered_bytes &&
+        !dispatcher.has_failed_attempt()) {
+      co_return {};
+    }
   }
   // An unordered scan returns the documents of one shard even if the call to another has failed.
   dispatcher.skip_retry();
