@@ -27,7 +27,7 @@ COSTS_PATH = ROOT / "tests/costs.json"
 MAX_JOB_COUNT = 17
 DRIVER_TEST_TIMEOUT_S = 900
 PR_SET_CHILD_SUBREAPER = 36
-# These leave a shard 8% of one CPU. Any other process on that CPU would stall it instead.
+# These run a shard in time slices of 0.4 ms, which other processes could take from it.
 EXCLUSIVE_TESTS = ("limits/overload_refuses_dump_tools.py", "limits/shed_commands_apply_nothing.py")
 
 

@@ -1,6 +1,6 @@
 """`mongodump` and `mongorestore` must not be refused by an overloaded shard (docs/overload.md).
 
-The members share one CPU with a busy loop, and `waybill bench` overloads them. The tools then copy
+The members run for only 3% of the time, and `waybill bench` overloads them. The tools then copy
 three collections of 1,001 documents. --control omits the overload.
 """
 

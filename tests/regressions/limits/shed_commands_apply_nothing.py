@@ -1,6 +1,6 @@
 """Code 462 must mean that nothing was applied.
 
-The members of shard1 share one CPU with a busy loop, and `waybill bench` overloads them. Clients
+The members of shard1 run for only 3% of the time, and `waybill bench` overloads them. Clients
 send each kind of command once, without the driver's retries, and the documents are then compared
 with the replies. `faults` also kills the primary, and moves a range to it. --control omits the
 overload.

@@ -1,8 +1,7 @@
-"""Overloads nodes of a Deployment: they share one CPU with a busy loop, under `waybill bench`."""
+"""Overloads nodes of a Deployment: they run for 3% of the time, under `waybill bench`."""
 
 import contextlib
-import fcntl
-import os
+import signal
 import subprocess
 import sys
 
@@ -10,27 +9,31 @@ from harness import IS_CONTROL, WAYBILL, run_waybill, wait_until
 from pymongo.errors import OperationFailure
 
 SHED_MESSAGE = "more requests than it can serve"
-
-
-def pin_process(pid, cpu, niceness):
-    for thread_id in map(int, os.listdir(f"/proc/{pid}/task")):
-        with contextlib.suppress(ProcessLookupError):
-            os.sched_setaffinity(thread_id, [cpu])
-            os.setpriority(os.PRIO_PROCESS, thread_id, niceness)
+# A time slice must be too short to serve every connection, or the node has no standing queue. Those
+# of the kernel's scheduler, as beside a busy loop, are long enough for that.
+THROTTLE_PROGRAM = """
+import os, signal, sys, time
+pid = int(sys.argv[1])
+while True:
+    os.kill(pid, signal.SIGSTOP)
+    time.sleep(0.015)
+    os.kill(pid, signal.SIGCONT)
+    time.sleep(0.0004)
+"""
 
 
 class Overload:
-    """Construct it before the Deployment, whose nodes then start on the other CPUs."""
-
     def __init__(self):
-        # Two overloads on one CPU would stall both shards.
-        fcntl.flock(os.open(__file__, os.O_RDONLY), fcntl.LOCK_EX)
-        self.slow_cpu, *other_cpus = sorted(os.sched_getaffinity(0))
-        os.sched_setaffinity(0, other_cpus)
+        self.processes, self.slow_nodes = [], []
+
+    def start_process(self, *command):
+        output = subprocess.DEVNULL
+        self.processes.append(subprocess.Popen(command, stdout=output, stderr=output))
 
     def slow_down(self, node):
         if not IS_CONTROL:
-            pin_process(node.process.pid, self.slow_cpu, 16)
+            self.start_process(sys.executable, "-c", THROTTLE_PROGRAM, str(node.process.pid))
+            self.slow_nodes.append(node)
 
     @contextlib.contextmanager
     def apply(self, deployment, nodes):
@@ -52,17 +55,16 @@ class Overload:
             return False
 
         bench += ["--skip-load", "--connections", "1500", "--duration", "600"]
-        processes = []
         try:
-            for command in ([sys.executable, "-c", "while True: pass"], [WAYBILL, *bench]):
-                output = subprocess.DEVNULL
-                processes.append(subprocess.Popen(command, stdout=output, stderr=output))
-            pin_process(processes[0].pid, self.slow_cpu, 0)
+            self.start_process(WAYBILL, *bench)
             for node in nodes:
                 self.slow_down(node)
             wait_until(is_shedding, "the router to shed")
             yield
         finally:
-            for process in processes:
+            for process in self.processes:
                 process.kill()
                 process.wait()
+            for node in self.slow_nodes:
+                if node.is_running():
+                    node.process.send_signal(signal.SIGCONT)
