@@ -6,6 +6,7 @@
 #                    m modulo 3, so every third host together holds one member of each set
 #   ROUTER_HOSTS     hosts of the routers; each generator uses an equal part of them
 #   GENERATOR_HOSTS  hosts of the load generators
+#   SPARE_HOSTS      hosts that each run three spares (default: none)
 #   TOOL_HOST        the host of the setup, of backups and of mongorestore; it needs `npm ci`
 #   SHARD_COUNT, ROUTER_COUNT
 #   CREDENTIALS      a directory from `waybill generate-credentials` that names the router hosts
@@ -33,6 +34,7 @@ set -euo pipefail
 read -ra member_hosts <<<"${MEMBER_HOSTS:?}"
 read -ra router_hosts <<<"${ROUTER_HOSTS:?}"
 read -ra generator_hosts <<<"${GENERATOR_HOSTS:?}"
+read -ra spare_hosts <<<"${SPARE_HOSTS:-}"
 # A later flag overrides the small log window.
 read -ra node_flags <<<"--set log_window_bytes=256MiB ${NODE_FLAGS:-}"
 script_directory=$(dirname "$0")
@@ -121,7 +123,7 @@ add_cluster_uuid() {
 }
 
 start_nodes() {
-  local member shard router address
+  local member shard router address index
   for member in 0 1 2; do
     start_node config "config-$member" "$(get_member_address "$SHARD_COUNT" $member)"
   done
@@ -136,6 +138,11 @@ start_nodes() {
   done
   for ((router = 0; router < ROUTER_COUNT; router++)); do
     start_node router "router-$router" "$(get_router_address $router)"
+  done
+  index=$(find_host_index "${spare_hosts[@]}") || return 0
+  for member in 0 1 2; do
+    address=$host:$((8000 + member))
+    start_node spare "spare-$((3 * index + member))" "$address" --advertised-address "$address"
   done
 }
 

@@ -259,6 +259,12 @@ refusals and timeouts, one election and no wrong answer. It was behind from its 
 
 [Runs on one host](bugs/backlog_after_pause.md) did not confirm the guess.
 
+## A quarter of the peak beside slow machines
+
+**Question.** With admission control, the point paths and I/O threads, does a quarter of the peak hold on separate machines while three primaries' machines lose a third of their CPU
+time? One host cannot answer it: it has 32 cores for what took 37, and neither tunnels nor uneven machines. The same run tries the faults and the spares of the full run, in `slow_hosts.txt`.
+It needs 15 shards and 50 routers, because the last run fell behind only at that size.
+
 ## Not tried
 
 - Any later commit at 60 shards. [failover_backlog.md](failover_backlog.md) continues this work.

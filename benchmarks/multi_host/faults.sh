@@ -8,6 +8,8 @@
 #   cut-off             drops that host's packets to and from all other hosts
 #   cut-from-routers    the same, for the router hosts only
 #   throttle            limits what that host receives from the primary's host
+#   slow-host           takes a third of each CPU of that member's host, in slices of 5 ms
+#   destroy             kills that host's nodes and deletes their data; they do not return
 #   cut-off-third       separates the member hosts whose index is TARGET modulo 3 from all others
 #   backup, mongorestore  run on TOOL_HOST, and are ended after the duration
 #   none, power-loss    only name a period; cut the power by other means, then run `start`
@@ -76,6 +78,28 @@ hang_disk() {
   fsfreeze --unfreeze "$mount_point"
 }
 
+withhold_cpu_time() {
+  local cpu
+  sleep_until "$fault_time"
+  for ((cpu = 0; cpu < $(nproc); cpu++)); do
+    # shellcheck disable=SC2016
+    taskset -c $cpu chrt --fifo 1 perl -MTime::HiRes=time,sleep -e '
+      while ((my $start = time) < $ARGV[0]) { 1 while time < $start + 0.005; sleep 0.01 }' \
+      "$repair_time" &
+  done
+  wait
+}
+
+destroy_host() {
+  local pid_file
+  sleep_until "$fault_time"
+  for pid_file in "$DIRECTORY"/*.pid; do
+    if is_running "$pid_file"; then kill -KILL "$(<"$pid_file")"; fi
+  done
+  sleep 1
+  for pid_file in "$DIRECTORY"/*.pid; do rm -rf "$pid_file" "${pid_file%.pid}"; done
+}
+
 # signal_member FAULT NAME
 signal_member() {
   local pid
@@ -109,6 +133,8 @@ inject_member_fault() {
   case $1 in
     kill | pause | wipe) signal_member "$1" "$name" ;;
     hang-disk) hang_disk ;;
+    slow-host) withhold_cpu_time ;;
+    destroy) destroy_host ;;
     cut-off) drop_packets "${member_hosts[@]}" "${router_hosts[@]}" "$TOOL_HOST" ;;
     cut-from-routers) drop_packets "${router_hosts[@]}" ;;
     throttle)
