@@ -2,7 +2,7 @@
 // Measures the main job on one shard whose members have a quarter of their documents' size in
 // memory, page cache included. Every answer is checked, and every document at the end.
 // Requires root, for control groups. The data stays in
-// --directory, and the next run continues on it. docs/storage.md describes the cases.
+// --directory, and the next run continues on it. docs/bench.md describes the cases.
 // Usage: benchmarks/large_data.js --directory D [--documents 8000000] [--cases LIST] [--rounds 3]
 //          [--duration 120] [--member-directories A,B,C] [--members 3] [--set NAME=VALUE]...
 import { existsSync } from 'node:fs';

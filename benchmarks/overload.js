@@ -1,6 +1,6 @@
 #!/usr/bin/env node
 // Measures what a cluster serves beyond its capacity and beside a slow shard, under checked load.
-// The nodes that are the bottleneck get a CPU quota, which requires root. See docs/overload.md.
+// The nodes that are the bottleneck get a CPU quota, which requires root. See docs/bench.md.
 import { parseArgs } from 'node:util';
 import { waybillBinary } from '../tests/harness/process.js';
 import { FigureTable, clusterFlags } from './measurement.js';

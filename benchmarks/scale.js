@@ -1,5 +1,5 @@
 #!/usr/bin/env node
-// Measures a large cluster on one host. docs/scale.md describes the experiments and their results.
+// Measures a large cluster on one host. docs/bench.md lists the experiments.
 import { parseArgs } from 'node:util';
 import { measureBalancer } from './scale/balancer.js';
 import { measureColdStart } from './scale/cold_start.js';

@@ -51,11 +51,6 @@ The files describe the code at the time of the decision. [bugs/](bugs) has one w
 - [One rule for a primary that makes no progress](progress_rule.md)
 - [Deciding whether a disk may vote](recovering_members.md)
 - [Telling an emptied replica set from the original](set_identity.md)
-- [The cluster's UUID and version](cluster_identity.md)
-- [No loss without consent](consent_to_loss.md)
-- [Evidence of a loss from outside the disks](commit_evidence.md)
-- [Replacing dead members without an operator](spares.md)
-- [Zones: preferred primaries, near reads and a sole survivor](zones.md)
 - [Rebuilding a follower while it pulls](rebuild.md)
 - [The backlog after a failover](failover_backlog.md)
 - [Spreading primaries over hosts](primary_placement.md)
@@ -131,7 +126,10 @@ The files describe the code at the time of the decision. [bugs/](bugs) has one w
 - [The fewest CPUs: results and what is still missing](fewest_cpus.md)
 - [The tail at 70% load](tail_latency.md)
 - [The peak on separate machines](multi_host.md)
-- [Where the time goes at the full size](where_the_time_goes.md)
+- [Measurements after release 0.2.0](measurements_after_0_2_0.md)
+- [Measurements before release 0.2.0](measurements_before_0_2_0.md)
+- [Stalls before release 0.2.0](stalls_before_0_2_0.md)
+- [Separate machines before release 0.2.0](multi_host_before_0_2_0.md)
 - [Performance before release b21c06d](performance_with_leases.md)
 - [Measurements before release b21c06d](release_measurements.md)
 - [Stalls and overload before commit b21c06d](stall_measurements.md)

@@ -26,6 +26,6 @@ from the beginning after an interruption. At 4 TB, each takes hours, so an inter
 
 ## Result
 
-[The manual](../docs/backup.md#speed) has the figures. The earlier ones above are of another host and method, and the gain of each change alone was not measured.
+[The manual](../docs/performance.md#backup-and-restore) has the figures. The earlier ones above are of another host and method, and the gain of each change alone was not measured.
 All three goals are missed. A restore inserts through each primary's log, and probably needs files that members ingest. A roll-forward cannot be continued, and
 there is no object storage.

@@ -90,7 +90,7 @@ takes 2,560, the allocator's next size class; a value allocator with finer class
 ## Against measured floors
 
 The goals became 20 times MongoDB or 1.3 times a measured floor, and 30 times MongoDB for ordered and mixed batches. All nine workloads
-**missed** them; [the table](../docs/performance.md#batches-scans-and-large-documents) is of a plain build of commit 2cb66df. The three
+**missed** them; [the table](measurements_before_0_2_0.md#batches-scans-and-large-documents) is of a plain build of commit 2cb66df. The three
 alternating runs on the final commit did not take place, because the virtual machine was gone by then.
 
 The table's runs are the fastest of that build. The guest became slower, so the comparisons below ran two clusters at once on the same CPUs.

@@ -57,7 +57,7 @@ cores of a busy host, 8,000 connections, one run each, in ms:
 | **200** | 326 | 352 | 383 |
 
 So the default is now 200 ms, and the figures above that name 300 ms describe the earlier default. The cost is a heartbeat
-every 50 ms instead of 75, and an election when a primary is silent for 200 ms. No overload run in `docs/stalls.md` had one.
+every 50 ms instead of 75, and an election when a primary is silent for 200 ms. No overload run in [the table of stalls](stalls_before_0_2_0.md) had one.
 On separate machines that was too short, so it now adapts; see [election_timeout.md](election_timeout.md).
 
 The cut-off drops a real process's packets. All local nodes share one address, and a member's outgoing connections have no

@@ -103,7 +103,7 @@ The table omits each cluster's third pair of periods at 16 MiB/s, 60 to 90 s aft
 had a longest write of 19 to 27 ms and a write p99 of 5 to 10 ms already without moves, and up to 43 and 19 ms with them.
 The cluster at 8 MiB/s, which had written less, did not. I suspect the first compactions, which all members start together, but did not trace it.
 
-That was not enough. The final runs of 18 s, in `docs/stalls.md`, raised the read p99 by 25, 25 and 5% and the write p99 by 27,
+That was not enough. The final runs of 18 s, in [the table of stalls](stalls_before_0_2_0.md), raised the read p99 by 25, 25 and 5% and the write p99 by 27,
 18 and 13%, and the longest requests were 10.1, 10.5 and 8.2 ms. They were not traced. The periods of 8 s had misled me: they
 were too short and too few for effects of this size. The rise is about 0.17 ms for reads and 0.5 ms for writes. Still untested:
 a control with no moves in either period, since the period with moves always comes second, and members on separate disks.

@@ -4,7 +4,7 @@
 
 On one host, requests batch by themselves and the network is free. The design peak has 200 routers and 60 shards, so a
 connection carries 62 requests/s. The targets were 133 µs of CPU per operation, a read p99 of 10 ms, a write p99 of 25 ms and a
-failover stall of 500 ms. [The manual](../docs/multi_host.md) has the method and the current figures, and
+failover stall of 500 ms. [The last runs](multi_host_before_0_2_0.md) have the method and the figures, and
 [release_measurements.md](release_measurements.md#separate-machines) the runs of earlier releases, up to 60 shards. Trials below ran for 15 s
 on 3 shards unless they say otherwise. Equal trials differed by up to 15% in CPU and by a factor of two in p99.
 

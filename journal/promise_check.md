@@ -147,7 +147,7 @@ Commit 728e514, the optimized build, with TLS and authentication, on virtual mac
 started five shards and the config service on six machines, three members on each, and six routers on three more. The recorder
 ran on a machine of its own, with `--seconds 455 --sessions 32 --settings FILE`. Settings were the defaults but for
 `cache_bytes=16MiB` (64MiB on three shards), `log_window_bytes=8MiB`, `migration_chunk_bytes=64KiB` and
-`balancer_primary_interval_ms=300`. For the check at peak load, see [multi_host.md](../docs/multi_host.md).
+`balancer_primary_interval_ms=300`. For the check at peak load, see [the runs on separate machines](multi_host_before_0_2_0.md).
 
 | Recorded | Count |
 |---|---|
@@ -201,7 +201,7 @@ write-back and was then elected. A script then reproduced the gap: that member i
 archiver is behind. With the third member down, the archiver logs `archive_gap`; with it up, there is no gap. Waiting for a member that is
 down could lose more than it saves, so the system is unchanged, and only that test accepts the refusal.
 
-The totals in `docs/promise_check.md` are of b405fa6, in four sequences of tests that repeated for 24 minutes:
+The totals that the manual had are of b405fa6, in four sequences of tests that repeated for 24 minutes:
 
 | Sequence | Tests, with `PROMISE_ROUNDS` |
 |---|---|

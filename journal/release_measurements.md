@@ -1,7 +1,7 @@
 # Measurements before release b21c06d
 
-The runs and profiles behind the figures in [performance_with_leases.md](performance_with_leases.md), [storage.md](../docs/storage.md) and
-[multi_host.md](../docs/multi_host.md), which have the methods. All of these commits used leases, the adaptive election timeout and
+The runs and profiles behind the figures in [performance_with_leases.md](performance_with_leases.md), [the later measurements](measurements_before_0_2_0.md) and
+[the runs on separate machines](multi_host_before_0_2_0.md), which have the methods. All of these commits used leases, the adaptive election timeout and
 universal compaction.
 
 ## One host
@@ -145,7 +145,7 @@ third of the machines. These faults have not been repeated since:
 | The config service killed for 12 s | | No change in throughput |
 | A follower wiped | 162 ms | Rebuilt 644 MB in 11 s |
 
-Meanwhile the [promise check](../docs/promise_check.md) ran through five routers, and moved, dropped and recreated its own collections.
+Meanwhile the [promise check](../docs/testing.md#the-promise-check) ran through five routers, and moved, dropped and recreated its own collections.
 
 | Check | Result |
 |---|---|

@@ -53,7 +53,7 @@ cancellation flag would not have given other jobs a turn, so a pipeline now flus
 | Cause | Change | Effect, one or two runs each |
 |---|---|---|
 | Each of 64 scans walked the same 500,000 tombstones, on the threads that serve cache misses | Scans that start where a collapse is running wait for it | Read p99 of the first second, on 8 cores: 65 ms, then 12 and 21 ms |
-| A scan's quorum exchange waited for the writers' next batch | It starts at once | The neighbour's share was 49% before; see [stalls.md](../docs/stalls.md) |
+| A scan's quorum exchange waited for the writers' next batch | It starts at once | The neighbour's share was 49% before; see [the table of stalls](stalls_before_0_2_0.md) |
 
 On 8 cores, `groups`, `sorts` and `regex-scans` miss the targets because the loops wait for a CPU. Giving the `compute` and `scan` threads
 nice 10 or 19 left `groups` at a read p99 of 51 and 34 ms, against 70 and 38 ms, so I did not keep it at first.

@@ -1,7 +1,7 @@
 # Stalls and overload before commit b21c06d
 
 These measurements preceded `benchmarks/predictability.js`, which replaced `benchmarks/failover.js`. That script is in
-commit b21c06d. The current figures are in [stalls.md](../docs/stalls.md).
+commit b21c06d. Later figures are in [the table of stalls](stalls_before_0_2_0.md).
 
 What clients see during a failover, a migration and an overload. Every figure is the median (range) of three runs under
 `waybill bench`, which checks every answer. The settings are the defaults unless a row names one.
@@ -116,7 +116,7 @@ succeeded.
 
 ## Three runs of every case
 
-The table in `docs/stalls.md` is of 9eadc5f, on an idle guest with 32 cores. Every fault and lockout met its target in all three runs. Between them,
+An earlier [table of stalls](stalls_before_0_2_0.md) is of 9eadc5f, on an idle guest with 32 cores. Every fault and lockout met its target in all three runs. Between them,
 9929134 ran `shard-without-writes` with a read p99 of 47.6, 3.8 and 67.6 ms, against 3.6, 3.8 and 3.5 ms.
 
 | Run | CPU time that the host withheld | Missed; read / write p99 in ms |

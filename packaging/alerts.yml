@@ -1,4 +1,5 @@
 # Example Prometheus alert rules. They assume one scrape job per cluster, named waybill*.
+# docs/alerts.md has the response to each alert.
 groups:
   - name: waybill
     rules:

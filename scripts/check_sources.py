@@ -1,13 +1,15 @@
 #!/usr/bin/env python3
-"""Checks the layers and the protobuf schemas of src/.
+"""Checks the layers and the protobuf schemas of src/, and the references to the documentation.
 
 A directory includes only the directories that its CMakeLists.txt names, directly or through their
 dependencies, and dependencies point only toward the start of LAYERS.
 """
 
 import re
+import subprocess
 import sys
 from collections.abc import Iterator
+from functools import cache
 from pathlib import Path
 
 # Directories in one tuple may not depend on one another.
@@ -83,5 +85,54 @@ def check_tree(source_root: Path) -> Iterator[str]:
                 yield from check_schema(path, text)
 
 
+def read_prose(path: Path) -> str:
+    """Returns the text of the Markdown file `path` without its code blocks."""
+    return re.sub(r"^ *```.*?^ *```", "", path.read_text(), flags=re.MULTILINE | re.DOTALL)
+
+
+@cache
+def list_anchors(path: Path) -> set[str]:
+    return set(map(make_anchor, re.findall(r"^#+ (.*)", read_prose(path), re.MULTILINE)))
+
+
+def make_anchor(heading: str) -> str:
+    return re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-")
+
+
+def list_references(root: Path, path: Path) -> Iterator[tuple[Path, str]]:
+    """Yields the target and the anchor, which may be empty, of each reference in `path`."""
+    if path.suffix == ".md":
+        prose = re.sub(r"`[^`\n]*`", "", read_prose(path))
+        for target, anchor in re.findall(r"\]\(([^):#\s]*)#?([\w-]*)\)", prose):
+            yield (path.parent / target if target else path), anchor
+        return
+    # Joins adjacent string literals, because an error message can span lines.
+    text = re.sub(r'"\n\s*"', "", path.read_text(errors="replace"))
+    for target, anchor in re.findall(r"\b((?:docs|journal)/[\w/]+\.md)#?([\w-]*)", text):
+        yield root / target, anchor
+    for heading, page in re.findall(r"'([\w ]+)' in (\w+\.md)", text):
+        yield root / "docs" / page, make_anchor(heading)
+
+
+def check_references(root: Path) -> Iterator[str]:
+    names = subprocess.check_output(["git", "ls-files"], cwd=root, text=True).splitlines()
+    for path in filter(Path.is_file, (root / name for name in names)):
+        for target, anchor in list_references(root, path):
+            if not target.exists():
+                yield f"{path}: refers to {target}, which does not exist"
+            elif anchor and anchor not in list_anchors(target):
+                yield f"{path}: refers to #{anchor}, which is no heading of {target}"
+
+
+def check_alert_responses(root: Path) -> Iterator[str]:
+    defined = set(re.findall(r"alert: (\w+)", (root / "packaging/alerts.yml").read_text()))
+    documented = set(re.findall(r"`(Waybill\w+)`", (root / "docs/alerts.md").read_text()))
+    for name in sorted(defined ^ documented):
+        yield f"{name} is in only one of packaging/alerts.yml and docs/alerts.md"
+
+
 if __name__ == "__main__":
-    sys.exit("\n".join(check_tree(Path(sys.argv[1] if sys.argv[1:] else "src"))) or None)
+    source_root = Path(sys.argv[1] if sys.argv[1:] else "src")
+    root = source_root.parent
+    errors = [*check_tree(source_root), *check_references(root), *check_alert_responses(root)]
+    sys.exit("\n".join(errors) or None)

@@ -69,7 +69,7 @@ struct Operation {
 // A session's operations on one document appear in the order in which it issued them.
 using History = std::vector<Operation>;
 
-// Returns one line of JSON. docs/guarantees.md describes the fields.
+// Returns one line of JSON. docs/testing.md describes the fields.
 std::string format_operation(const Operation& operation);
 
 // Parses lines in the format of format_operation.

@@ -1,4 +1,4 @@
-// "Interleaving" and "Bug" numbers refer to the tables in docs/guarantees.md.
+// "Interleaving" and "Bug" numbers refer to the tables in docs/testing.md.
 
 #include "replication/methods.h"
 #include "simulation/scenarios/scenario.h"

@@ -1,4 +1,4 @@
-// "Bug" numbers refer to the table in docs/guarantees.md.
+// "Bug" numbers refer to the table in docs/testing.md.
 
 #include "messages/cluster_methods.h"
 #include "replication/methods.h"

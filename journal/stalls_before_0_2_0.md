@@ -1,4 +1,4 @@
-# Stalls
+# Stalls before release 0.2.0
 
 What the main job's clients see beside other work, and while a machine is slow or broken.
 
@@ -9,8 +9,8 @@ sudo benchmarks/predictability.js --server-cpus 0-19 --client-cpus 20-31 --runs 
 ## Method
 
 Each case starts a new cluster of 2 shards, 3 config members and 2 routers on one host, with one disk. The main job is
-[`waybill bench`](bench.md) on 40,000 shipments, in an open loop of 12,500 operations/s per shard, with every answer checked.
-Latency counts from a request's scheduled time. The *stall* is the longest request. No case allows a client error, except code 462 while a link carries less than the load. The figures predate [admission control](overload.md).
+[`waybill bench`](../docs/bench.md) on 40,000 shipments, in an open loop of 12,500 operations/s per shard, with every answer checked.
+Latency counts from a request's scheduled time. The *stall* is the longest request. No case allows a client error, except code 462 while a link carries less than the load. The figures predate [admission control](../docs/overload.md).
 
 | Group | Procedure | Target |
 |---|---|---|
@@ -80,7 +80,7 @@ deleting 400 MB blocks every sync on it for about 50 ms, also without Waybill. `
 | `full-log-pipe` | Every node's standard error is a full pipe | 10.2-11.8 | 17.7-17.9 | Stall 27-31 ms | 2.3 | **Missed** |
 | `router-shutdown` | SIGTERM to a router during an `updateMany` | 12.2-20 | 17.4-28 | It finishes, 16-18 s later | 1.9 | Met |
 
-The neighbours' targets need idle cores, and [a primary with spare capacity](multi_host.md#limits).
+The neighbours' targets need idle cores, and [a primary with spare capacity](multi_host_before_0_2_0.md#limits).
 
 An error is a request that still failed after two retries on overload, or after 10 s. The guest's OpenSSL configuration selects
 the curve P-384, which makes a TLS handshake much more expensive than with the default.
@@ -91,8 +91,8 @@ A request that waits for one shard holds a connection of its driver's pool. When
 
 | The shard | Requests for other shards |
 |---|---|
-| Is [stalled](overload.md#a-stalled-shard), or blocks a drop | Wait until the router detects that, after `shard_stall_timeout_ms` (350), and the driver's queue has drained. The target is 500 ms. |
-| Is [overloaded](overload.md#an-overloaded-shard) | Wait at most until it begins to shed, after about half a second |
+| Is [stalled](../docs/overload.md#a-stalled-shard), or blocks a drop | Wait until the router detects that, after `shard_stall_timeout_ms` (350), and the driver's queue has drained. The target is 500 ms. |
+| Is [overloaded](../docs/overload.md#an-overloaded-shard) | Wait at most until it begins to shed, after about half a second |
 
 The queue drains only as fast as the remaining connections exceed the load, so withheld CPU time prolongs it. On six CPUs of a busy host, three further runs
 of `shard-without-writes` had a read p99 of 4.7 to 44 ms and a write p99 of 9.9 to 46 ms.

@@ -1,7 +1,7 @@
-# Separate machines
+# Separate machines before release 0.2.0
 
 Measurements on virtual machines at the design peak's load per node, 12,500 operations/s per shard. This page covers up to 15
-shards and 50 routers, a quarter of the design peak, before release 0.2.0. That release also [ran at the full size](../journal/where_the_time_goes.md) for 40 s, and missed the latency targets. No run had a wrong answer or a lost write.
+shards and 50 routers, a quarter of the design peak, before release 0.2.0. That release also [ran at the full size](where_the_time_goes.md) for 40 s, and missed the latency targets. No run had a wrong answer or a lost write.
 
 | Target | At 15 shards | Met |
 |---|---|---|
@@ -18,8 +18,8 @@ Most misses have one cause: on these machines, a primary's event loop has [almos
 
 These figures are of a development build without two later changes: the faster hand-over after a cut from the routers, and the smaller bulk share
 of an overloaded member. **A second steady run, with those changes and 3 cores on every machine, fell behind.** It completed 140,005 operations/s,
-and 584,155 requests failed. Its hosts withheld about 30% of two primaries' machines; [the cause](../journal/multi_host.md#a-run-at-15-shards-that-fell-behind)
-is not established. On one host, a backlog [did not lower the capacity](../journal/bugs/backlog_after_pause.md).
+and 584,155 requests failed. Its hosts withheld about 30% of two primaries' machines; [the cause](multi_host.md#a-run-at-15-shards-that-fell-behind)
+is not established. On one host, a backlog [did not lower the capacity](bugs/backlog_after_pause.md).
 
 ## Method
 
@@ -28,7 +28,7 @@ is not established. On one host, a backlog [did not lower the capacity](../journ
 | Machines | 9 for shard members, 4 for routers and 2 for load generators: KVM guests with 3 or 4 AMD EPYC cores. Three also run the config service, and one more machine runs the tools. |
 | Routers | 10. A machine's routers are pinned to one core. |
 | Data | 2,500 ranges. Each shard starts with 0.3 GB of shipments and gains 0.6 GB in ten minutes. That exceeds a member's cache of 128 MiB, but not its machine's memory. |
-| Load | 37,500 operations/s of the [`main` mix](bench.md#workload) in an open loop, on 4,000 connections, with every answer checked |
+| Load | 37,500 operations/s of the [`main` mix](../docs/bench.md#workload) in an open loop, on 4,000 connections, with every answer checked |
 
 The binary is that of `make build`. TLS, authentication and the balancer are on. In the steady run, a range moves every 5 s. Server
 cores count only Waybill's processes.
@@ -109,8 +109,8 @@ Cells are the cluster's read p99 in ms, during one period of 15 or 20 s each. Th
 ## Limits
 
 - **A primary needs a faster or less contended core than these.** One that was sampled ran for 67 to 79% of each second, and waited for a
-  CPU for 15 to 28%. Any further work then queues requests: all 223 [stalls](monitoring.md#stalls) of members in the steady run at 15 shards
+  CPU for 15 to 28%. Any further work then queues requests: all 223 [stalls](../docs/monitoring.md#stalls) of members in the steady run at 15 shards
   were mainly `point_queue`. That includes a follower that catches up after a partition.
-- **Bulk work still delays a saturated primary**, although its [share](architecture.md#classes) shrinks. Run `mongorestore` outside the peak, or on
+- **Bulk work still delays a saturated primary**, although its [share](../docs/architecture.md#classes) shrinks. Run `mongorestore` outside the peak, or on
   a shard with spare capacity.
-- **These runs had no [admission control](overload.md).** One slow shard could fill the clients' connection pools, and so delay the requests for other shards.
+- **These runs had no [admission control](../docs/overload.md).** One slow shard could fill the clients' connection pools, and so delay the requests for other shards.
