@@ -115,6 +115,7 @@ The files describe the code at the time of the decision. [bugs/](bugs) has one w
 - [The differential test and its reference](differential_test.md)
 - [Finding the requests that wedge a shard](extreme_commands.md)
 - [Checking every answer in the load generator](load_generator.md)
+- [A manual for incidents](manual.md)
 - [Build time](build_time.md)
 - [The number of tuning constants](constants.md)
 

@@ -6,7 +6,6 @@ The results that the manual held up to release 0.2.0, with their methods and mis
 
 The main measure is the fewest CPUs on which a cluster serves the main job with a read p99 of at most 10 ms and a write p99 of at most
 25 ms. 3 shards and 10 routers need 4 or 5 CPUs for 37,500 operations/s, as many as the previous release, so the goal of 2 CPUs is
-25 ms. 3 shards and 10 routers need 4 or 5 CPUs for 37,500 operations/s, as many as the previous release, so the goal of 2 CPUs is
 **missed**. On a slower host they miss the targets on 6.
 
 ## Method

@@ -3,8 +3,8 @@
 On b21c06d, one retryable update changes a document on each of two shards. Neither
 has a decimal key. A third document's key crosses the range bound when the upgrade converts it.
 
-Expected: the retry after the upgrade is refused with code 217 (operations.md, "Restart and
-upgrade"), and each document has been changed once.
+Expected: the retry after the upgrade is refused with code 217 (CHANGELOG.md, the upgrade from
+b21c06d), and each document has been changed once.
 --control uses a decimal that is no double's rounding; the retry then gets the first reply.
 """
 
