@@ -22,10 +22,7 @@ const documentCount = Number(flags.documents);
 const updateCount = Number(flags.updates);
 const insertBatchSize = 5000;
 
-const cluster = await startMeasuredCluster(flags, {
-  enable_test_commands: 'true',
-  cache_bytes: String(2 ** 28),
-});
+const cluster = await startMeasuredCluster(flags, { cache_bytes: String(2 ** 28) });
 try {
   const client = await cluster.connect({ writeConcern: { w: 'majority', journal: true } });
   /** @type {import('mongodb').Collection<{_id: number, balance: number, padding: string}>} */

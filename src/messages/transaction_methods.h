@@ -6,6 +6,9 @@
 
 namespace waybill::messages {
 
+// See SnapshotContext.uncertain_time.
+inline constexpr std::string_view uncertain_detail = "uncertain";
+
 // False if a write in a transaction reports `code` as the error of one statement.
 constexpr bool fails_whole_command(ErrorCode code) {
   return is_internal_code(code) || code == ErrorCode::write_conflict ||

@@ -164,8 +164,10 @@ std::vector<Setting> list_router_settings(router::Options& options) {
        "Slower commands are logged"},
       {"quiesce_period_ms", &options.quiesce_period,
        "How long a stopping router serves after telling drivers to use other routers"},
+      {"snapshot_broadcast_shard_count", &options.snapshot_broadcast_shard_count,
+       "With at most this many shards, every transaction first contacts all of them"},
       {"enable_test_commands", &options.enable_test_commands,
-       "Accept configureFailPoint, transactions and snapshot reads; never enable it in production"},
+       "Accept configureFailPoint; never enable it in production"},
   };
 }
 

@@ -90,6 +90,8 @@ struct Options {
   bool enable_test_commands = false;
   // From a transaction's first statement until its abort, unless its commit has begun.
   Duration transaction_lifetime = 60s;
+  // With more shards, a transaction opens only those that it uses. See journal/transactions.md.
+  std::uint32_t snapshot_broadcast_shard_count = 6;
   // Reported by buildInfo as waybillVersion.
   std::string product_version;
   // The built-in user. If it is set, clients must authenticate.

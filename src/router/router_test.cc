@@ -420,8 +420,6 @@ TEST(RouterCommandTest, RefusesUnsupportedFeaturesByName) {
       {"{'find': 'parcels', 'collation': {'locale': 'fr'}}", "find.collation"},
       {"{'find': 'parcels', 'tailable': true}", "find.tailable"},
       {"{'find': 'parcels', 'fliter': {}}", "find.fliter"},
-      {"{'find': 'parcels', 'readConcern': {'level': 'snapshot'}}", "snapshot"},
-      {"{'find': 'parcels', 'startTransaction': true}", "transaction"},
       {"{'create': 'parcels', 'capped': true}", "create.capped"},
       {"{'mapReduce': 'parcels'}", "mapReduce"},
       {"{'configureFailPoint': 'failCommand', 'mode': 'off'}", "no such command"}};

@@ -6,7 +6,7 @@ import { startCluster } from '../harness/cluster.js';
 import { waitUntil } from '../harness/process.js';
 import { createShardedCollection } from '../harness/sharding.js';
 
-const settings = { enable_test_commands: true, cache_bytes: '64MiB' };
+const settings = { cache_bytes: '64MiB' };
 
 /** Account 0 is on shard0, account 100 on shard1, and so on. */
 async function createAccounts(client, name, shardCount) {
@@ -134,6 +134,11 @@ describe('a cluster of two shards', () => {
       assert.deepEqual(
         listed.filter(({ state }) => state === 'active').map(({ shard }) => shard),
         ['shard0', 'shard1'],
+      );
+      const { inprog } = await client.db('admin').command({ currentOp: 1, type: 'idleSession' });
+      assert.deepEqual(
+        inprog.map(({ lsid, transaction }) => [lsid, transaction.numParticipants]),
+        [[session.id, 2]],
       );
       await client.db('admin').command({ killSessions: [session.id] });
       await waitUntil('no transaction has locks', async () =>

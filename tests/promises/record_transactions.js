@@ -14,7 +14,7 @@ if (readConcerns.length === 0) {
   console.error('usage: tests/promises/record_transactions.js OUTPUT_DIRECTORY READ_CONCERN...');
   process.exit(2);
 }
-const cluster = await startCompatibleCluster({ settings: { enable_test_commands: true } });
+const cluster = await startCompatibleCluster();
 try {
   const clients = await Promise.all(
     [0, 1].map((router) => cluster.connect({ router, writeConcern: { w: 'majority' } })),

@@ -14,7 +14,7 @@ const checkHistory = (file) => runProcess(waybillBinary, ['check-history', '--tr
 
 test('transactions keep snapshot isolation through crashes and a range move', async (context) => {
   const cluster = await startCluster({
-    settings: { enable_test_commands: true, cache_bytes: '64MiB' },
+    settings: { cache_bytes: '64MiB' },
   });
   context.after(() => cluster.destroy());
   const clients = await Promise.all([0, 1].map((router) => cluster.connect({ router })));

@@ -11,8 +11,6 @@ const unsupportedFeatures = Object.entries({
   $out: /"\$out"/,
   $listLocalSessions: /"\$listLocalSessions"/,
   'search indexes': /SearchIndex/,
-  'snapshot reads': /"snapshot"/,
-  transactions: /"startTransaction"|"withTransaction"/,
   'views, clustered and time series collections':
     /"createCollection".*"viewOn"|"clusteredIndex"|"timeseries"/,
 });

@@ -14,6 +14,8 @@
 #include "router/protocol/namespace_name.h"
 #include "router/read/cursor_reply.h"
 #include "router/read/local_scan.h"
+#include "router/transaction/pending_collections.h"
+#include "router/transaction/transaction.h"
 
 namespace waybill::router {
 namespace {
@@ -118,6 +120,16 @@ Task<Status> run_create(Context& context) {
   } else if (context.services.shards.get_cluster_version() < ClusterVersion::release_0_3) {
     // The other options have no effect without one.
     options.clear();
+  }
+  if (context.transaction) {
+    const std::string& name = context.request.collection_name;
+    if (context.transaction->pending_collections.contains(name))
+      co_return make_error(ErrorCode::namespace_exists, "Collection {} already exists.", name);
+    CO_ASSIGN_OR_RETURN(PendingCollection* const pending, co_await add_pending_collection(context));
+    if (pending != nullptr) {
+      pending->options = std::move(options);
+      co_return {};
+    }
   }
   CO_RETURN_IF_ERROR(
       co_await create_collection(context, context.request.collection_name, std::move(options)));

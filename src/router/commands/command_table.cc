@@ -46,10 +46,8 @@ constexpr std::array commands = std::to_array<Command>({
     {"count", run_count, Privilege::read, collection | document_read},
     {"distinct", run_distinct, Privilege::read, collection | document_read},
     {"explain", run_explain, Privilege::read, read_only},
-    {"commitTransaction", run_commit_transaction, Privilege::authenticated,
-     admin | CommandTrait::test_only},
-    {"abortTransaction", run_abort_transaction, Privilege::authenticated,
-     admin | CommandTrait::test_only},
+    {"commitTransaction", run_commit_transaction, Privilege::authenticated, admin},
+    {"abortTransaction", run_abort_transaction, Privilege::authenticated, admin},
 
     {"hello", run_hello, Privilege::none, CommandTrait::handshake | read_only},
     {"isMaster", run_hello, Privilege::none, CommandTrait::handshake | read_only},
@@ -63,10 +61,8 @@ constexpr std::array commands = std::to_array<Command>({
     // Other users' operations require cluster_admin.
     {"currentOp", run_current_operations, Privilege::authenticated, admin | read_only},
     {"killOp", run_kill_operation, Privilege::cluster_admin, admin},
-    {"listTransactions", run_list_transactions, Privilege::cluster_admin,
-     admin | read_only | CommandTrait::test_only},
-    {"resolveTransaction", run_resolve_transaction, Privilege::cluster_admin,
-     admin | CommandTrait::test_only},
+    {"listTransactions", run_list_transactions, Privilege::cluster_admin, admin | read_only},
+    {"resolveTransaction", run_resolve_transaction, Privilege::cluster_admin, admin},
     {"listCommands", run_list_commands, Privilege::authenticated, read_only},
     {"getParameter", run_get_parameter, Privilege::cluster_admin, admin | read_only},
     {"getLog", run_get_log, Privilege::cluster_admin, admin | read_only},
@@ -143,8 +139,6 @@ constexpr std::array aliases = std::to_array<std::pair<std::string_view, std::st
 });
 
 constexpr std::array unsupported_commands = std::to_array<std::string_view>({
-    "abortTransaction",
-    "commitTransaction",
     "mapReduce",
     "reshardCollection",
     "refineCollectionShardKey",

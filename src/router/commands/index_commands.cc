@@ -9,6 +9,8 @@
 #include "router/evaluation.h"
 #include "router/protocol/namespace_name.h"
 #include "router/read/cursor_reply.h"
+#include "router/transaction/pending_collections.h"
+#include "router/transaction/transaction.h"
 
 namespace waybill::router {
 namespace {
@@ -162,11 +164,37 @@ void require_built_indexes(const messages::CollectionSummary& summary,
   }
 }
 
+// As in MongoDB, a new index needs a collection that the transaction creates and has not written.
+Task<Result<IndexCreation>> define_indexes(Context& context, const Specifications& indexes) {
+  const std::string& name = context.request.collection_name;
+  const bool was_pending = context.transaction->pending_collections.contains(name);
+  CO_ASSIGN_OR_RETURN(PendingCollection* const pending, co_await add_pending_collection(context));
+  routing::CollectionMetadata metadata;
+  if (pending == nullptr) {
+    CO_ASSIGN_OR_RETURN(metadata, co_await read_lasting_metadata(context));
+  } else {
+    metadata.set_shard_key(std::string(document::ShardKeyPattern().get_document().bytes()));
+    for (const std::string& index : pending->indexes)
+      metadata.add_indexes()->set_specification(index);
+  }
+  messages::CreateIndexesRequest request;
+  CO_RETURN_IF_ERROR(select_new_indexes(metadata, indexes, request));
+  for (const routing::IndexDefinition& index : request.indexes()) {
+    if (pending == nullptr) {
+      co_return make_error(ErrorCode::not_supported_in_transaction,
+                           "Cannot create new indexes on existing collection {} in a "
+                           "multi-document transaction.",
+                           name);
+    }
+    pending->indexes.push_back(index.specification());
+  }
+  co_return IndexCreation{count_indexes(metadata), request.indexes_size(),
+                          pending != nullptr && !was_pending};
+}
+
 }  // namespace
 
-Task<Status> run_create_indexes(Context& context) {
-  CO_RETURN_IF_ERROR(check_collection_is_writable(context.request.collection_name));
-  CO_ASSIGN_OR_RETURN(const Specifications indexes, co_await parse_new_indexes(context));
+Task<Result<IndexCreation>> create_indexes(Context& context, const Specifications& indexes) {
   bool was_created = false;
   while (true) {
     Result<routing::CollectionMetadata> metadata = co_await read_lasting_metadata(context);
@@ -191,13 +219,21 @@ Task<Status> run_create_indexes(Context& context) {
       }
       CO_RETURN_IF_ERROR(std::move(reply));
     }
-    const std::int64_t count_before = count_indexes(*metadata);
-    context.reply.append_integer("numIndexesBefore", count_before)
-        .append_integer("numIndexesAfter", count_before + new_count)
-        .append_boolean("createdCollectionAutomatically", was_created);
-    if (new_count == 0) context.reply.append_string("note", "all indexes already exist");
-    co_return {};
+    co_return IndexCreation{count_indexes(*metadata), new_count, was_created};
   }
+}
+
+Task<Status> run_create_indexes(Context& context) {
+  CO_RETURN_IF_ERROR(check_collection_is_writable(context.request.collection_name));
+  CO_ASSIGN_OR_RETURN(const Specifications indexes, co_await parse_new_indexes(context));
+  Task<Result<IndexCreation>> task =
+      context.transaction ? define_indexes(context, indexes) : create_indexes(context, indexes);
+  CO_ASSIGN_OR_RETURN(const IndexCreation creation, co_await task);
+  context.reply.append_integer("numIndexesBefore", creation.previous_count)
+      .append_integer("numIndexesAfter", creation.previous_count + creation.new_count)
+      .append_boolean("createdCollectionAutomatically", creation.has_created_collection);
+  if (creation.new_count == 0) context.reply.append_string("note", "all indexes already exist");
+  co_return {};
 }
 
 Task<Status> run_drop_indexes(Context& context) {

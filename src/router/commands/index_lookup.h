@@ -15,6 +15,16 @@ namespace waybill::router {
 Task<Result<messages::CollectionSummary>> read_summary(Context& context,
                                                        bool waits_for_index_change);
 
+struct IndexCreation {
+  std::int64_t previous_count = 0;
+  std::int64_t new_count = 0;
+  bool has_created_collection = false;
+};
+
+// Builds those of `indexes` that the request's collection lacks, which it creates if necessary.
+Task<Result<IndexCreation>> create_indexes(Context& context,
+                                           const std::vector<query::IndexSpecification>& indexes);
+
 // Returns the one index that stands for the shard key and cannot be dropped, or null. Of several on
 // its fields, that is the one which is unique exactly if the shard key is.
 const query::IndexSpecification* find_shard_key_index(

@@ -35,10 +35,12 @@ Task<Status> execute_for_user(Context& context, messages::RouterInstruction inst
 }
 
 Task<Result<Documents>> list_operations(Context& context, bool includes_all_users,
-                                        bool includes_idle_cursors, bool is_local) {
+                                        bool includes_idle_cursors, bool includes_idle_sessions,
+                                        bool is_local) {
   messages::RouterInstruction instruction;
   messages::OperationSelection& selection = *instruction.mutable_list_operations();
   selection.set_includes_idle_cursors(includes_idle_cursors);
+  selection.set_omits_idle_sessions(!includes_idle_sessions);
   if (includes_all_users) {
     CO_RETURN_IF_ERROR(auth::authorize(context, security::Privilege::cluster_admin, "admin"));
   } else {
@@ -103,10 +105,12 @@ Task<Result<Documents>> run_current_operations_stage(Context& context, ValueView
   const bool includes_idle_cursors = arguments.get_boolean("idleCursors");
   const bool is_local = arguments.get_boolean("localOps");
   arguments.refuse_fields({"idleConnections", "backtrace"});
-  // Only a transaction has an idle session. A large command is always truncated, and marked so.
-  arguments.ignore_fields({"idleSessions", "truncateOps"});
+  const bool includes_idle_sessions = arguments.get_boolean("idleSessions", true);
+  // A large command is always truncated, and marked so.
+  arguments.ignore_fields({"truncateOps"});
   CO_RETURN_IF_ERROR(arguments.finish());
-  co_return co_await list_operations(context, includes_all_users, includes_idle_cursors, is_local);
+  co_return co_await list_operations(context, includes_all_users, includes_idle_cursors,
+                                     includes_idle_sessions, is_local);
 }
 
 Task<Status> run_current_operations(Context& context) {
@@ -119,7 +123,7 @@ Task<Status> run_current_operations(Context& context) {
   for (const document::Field& field : arguments.take_unread_fields()) filter.append_field(field);
   CO_RETURN_IF_ERROR(arguments.finish());
   CO_ASSIGN_OR_RETURN(Documents documents,
-                      co_await list_operations(context, includes_all_users, false, false));
+                      co_await list_operations(context, includes_all_users, false, true, false));
   CO_ASSIGN_OR_RETURN(documents,
                       co_await filter_documents(context, filter.finish(), std::move(documents)));
   context.reply.begin_array("inprog");

@@ -161,6 +161,8 @@ Task<Status> Dispatcher::prepare_attempt() {
   }
   Result<routing::TablePointer> table = services.routing_cache.find_table(collection_name_);
   if (*table == nullptr) {
+    // A name must be found absent after the snapshot's time.
+    if (context_.transaction) co_await open_available_shards(context_);
     std::string name(collection_name_);
     table = co_await wait_for_catalog(CatalogWait::load,
                                       services.routing_cache.get_table(std::move(name), deadline_));

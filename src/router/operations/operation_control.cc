@@ -98,6 +98,19 @@ void append_command(document::Builder& entry, const Context& context) {
   entry.end_nested();
 }
 
+void append_transaction(document::Builder& entry, const Transaction& transaction,
+                        MonotonicTime now) {
+  entry.begin_document("transaction")
+      .begin_document("parameters")
+      .append_int64("txnNumber", transaction.number)
+      .append_boolean("autocommit", false)
+      .end_nested()
+      .append_timestamp("globalReadTimestamp", to_underlying(transaction.snapshot_time))
+      .append_int64("timeOpenMicros", (now - transaction.start_time) / 1us)
+      .append_integer("numParticipants", std::ssize(transaction.participants))
+      .end_nested();
+}
+
 std::string describe_operation(const Context& context, MonotonicTime now) {
   const Request& request = context.request;
   const ConnectionState& connection = context.connection;
@@ -124,6 +137,8 @@ std::string describe_operation(const Context& context, MonotonicTime now) {
   entry.end_nested();
   append_owner(entry, connection.user_name, request.session_id);
   append_command(entry, context);
+  if (context.transaction && request.transaction.has_autocommit)
+    append_transaction(entry, *context.transaction, now);
   return entry.finish();
 }
 
@@ -155,6 +170,21 @@ std::vector<std::string> list_operations(Services& services,
   const MonotonicTime now = services.runtime.get_monotonic_time();
   for (const Context* context : contexts) {
     add_entry(context->connection.user_name, [&] { return describe_operation(*context, now); });
+  }
+  std::set<const Transaction*> running_transactions;
+  for (const Context* context : contexts) running_transactions.insert(context->transaction.get());
+  for (const auto& [session, transaction] : services.transactions->get_transactions()) {
+    if (selection.omits_idle_sessions()) break;
+    if (transaction->state != Transaction::State::active ||
+        running_transactions.contains(transaction.get())) {
+      continue;
+    }
+    add_entry(session.first, [&] {
+      document::Builder entry = begin_entry(services, "idleSession");
+      append_owner(entry.append_boolean("active", false), session.first, session.second);
+      append_transaction(entry, *transaction, now);
+      return entry.finish();
+    });
   }
   if (selection.includes_idle_cursors()) {
     services.cursors.visit_idle_cursors(

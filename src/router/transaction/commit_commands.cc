@@ -1,5 +1,6 @@
 #include "messages/transaction_id.h"
 #include "messages/transaction_methods.h"
+#include "router/transaction/pending_collections.h"
 #include "router/transaction/recovery_token.h"
 #include "router/transaction/session_transaction.h"
 #include "router/transaction/transaction_commands.h"
@@ -140,7 +141,10 @@ Task<Status> run_commit_transaction(Context& context) {
   TransactionRegistry& registry = *context.services.transactions;
   Transaction& transaction = *target.transaction;
   // It waits for the statements only, because an earlier commit may never get its answer.
-  std::ignore = co_await transaction.mutex.lock();
+  {
+    const Mutex::Lock lock = co_await transaction.mutex.lock();
+    CO_RETURN_IF_ERROR(co_await create_pending_collections(context, transaction));
+  }
   if (target.token && !target.token->has_coordinator() && !transaction.participants.empty())
     registry.abort_transaction(transaction, "because the driver has missed the reply to a write");
   if (transaction.state == State::active) registry.begin_commit(transaction);

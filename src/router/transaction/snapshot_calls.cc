@@ -1,9 +1,13 @@
 #include "router/transaction/snapshot_calls.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
+#include "messages/transaction_id.h"
 #include "messages/transaction_methods.h"
 #include "router/dispatch/dispatcher.h"
+#include "router/transaction/session_transaction.h"
 #include "router/transaction/transaction_registry.h"
 
 namespace waybill::router {
@@ -12,24 +16,38 @@ namespace {
 namespace methods = messages::transaction_methods;
 
 bool is_opened(const Transaction& transaction, ShardId shard) {
-  const std::vector<std::uint32_t>& ids = transaction.opened_shard_ids;
-  return ids.empty() || std::ranges::count(ids, to_underlying(shard)) > 0;
+  return transaction.is_certain || transaction.late_times.contains(shard) ||
+         std::ranges::count(transaction.opened_shard_ids, to_underlying(shard)) > 0;
 }
 
-// For a shard that did not answer when the snapshot began.
-Task<Status> open_late(Context& context, Transaction& transaction, ShardId shard) {
+std::uint64_t compute_retry_hash(const Context& context, std::int64_t transaction_number) {
+  return compute_checksum(context.request.session_id) + transaction_number;
+}
+
+Task<Status> open_shard(Context& context, Transaction& transaction, ShardId shard) {
   Services& services = context.services;
-  WAYBILL_PROBE(services.runtime, "snapshot_opened_late");
+  SnapshotOpener& opener = services.transactions->get_snapshot_opener();
+  // The caller's next attempt checks whether the shard still owns the keys.
+  const MonotonicTime deadline =
+      std::min(context.get_deadline(),
+               services.runtime.get_deadline_after(services.options.attempt_timeout));
+  ++transaction.opening_count;
+  const absl::Cleanup end_opening = [&] {
+    if (--transaction.opening_count == 0) transaction.opened.notify_all();
+  };
   std::vector<ShardId> shards(1, shard);
   CO_ASSIGN_OR_RETURN(const HybridTime applied_time,
-                      co_await services.transactions->get_snapshot_opener().open_shards(
-                          std::move(shards), context.get_deadline()));
-  if (applied_time > transaction.snapshot_time) {
-    co_return make_error(ErrorCode::snapshot_unavailable,
-                         "shard {} did not answer when the transaction began",
-                         services.shards.get_shard_name(shard));
+                      co_await opener.open_shards(std::move(shards), deadline));
+  if (transaction.has_snapshot_time) {
+    WAYBILL_PROBE(services.runtime, "snapshot_opened_late");
+    transaction.late_times.emplace(shard, applied_time);
+    co_return Status();
   }
   transaction.opened_shard_ids.push_back(to_underlying(shard));
+  if (opener.is_retry_announced(shard, compute_retry_hash(context, transaction.number))) {
+    WAYBILL_PROBE(services.runtime, "snapshot_retried_on_all_shards");
+    co_await open_available_shards(context);
+  }
   co_return Status();
 }
 
@@ -41,18 +59,57 @@ Task<Result<Reply>> call_snapshot(Context& context, Dispatcher& dispatcher,
   *request.mutable_read() = read;
   CO_RETURN_IF_ERROR(co_await fill_snapshot_context(
       context, shard, dispatcher.get_collection_name(), *request.mutable_context()));
-  co_return co_await dispatcher.call_primary(method, shard, request);
+  Result<Reply> reply = co_await dispatcher.call_primary(method, shard, request);
+  if (!reply.ok() && reply.error().detail == messages::uncertain_detail) {
+    WAYBILL_PROBE(context.services.runtime, "snapshot_met_uncertain_version");
+    // Otherwise a scan beside steady writes could fail in every attempt.
+    co_await context.services.transactions->get_snapshot_opener().announce_retry(
+        compute_retry_hash(context, context.transaction->number + 1), context.get_deadline());
+  }
+  co_return reply;
 }
 
 }  // namespace
+
+void set_snapshot_time(Context& context, std::optional<HybridTime> time) {
+  Transaction& transaction = *context.transaction;
+  if (std::exchange(transaction.has_snapshot_time, true)) return;
+  Runtime& runtime = context.services.runtime;
+  transaction.snapshot_time = time.value_or(runtime.get_hybrid_clock().get_time());
+  transaction.opened.notify_all();
+  if (!context.request.transaction.has_autocommit) return;
+  transaction.id = messages::TransactionId{transaction.snapshot_time, runtime.generate_random(),
+                                           transaction.number, encode_session(context)}
+                       .encode();
+}
+
+Task<> open_available_shards(Context& context) {
+  Transaction& transaction = *context.transaction;
+  if (transaction.has_snapshot_time) co_return;
+  std::vector<std::uint32_t> ids =
+      co_await context.services.transactions->get_snapshot_opener().open_available_shards(
+          context.get_deadline());
+  if (transaction.has_snapshot_time) co_return;
+  std::ranges::copy(ids, std::back_inserter(transaction.opened_shard_ids));
+  set_snapshot_time(context);
+}
 
 Task<Status> fill_snapshot_context(Context& context, ShardId shard,
                                    std::string_view collection_name,
                                    messages::SnapshotContext& snapshot) {
   Transaction& transaction = *context.transaction;
   if (!is_opened(transaction, shard))
-    CO_RETURN_IF_ERROR(co_await open_late(context, transaction, shard));
+    CO_RETURN_IF_ERROR(co_await open_shard(context, transaction, shard));
+  while (!transaction.has_snapshot_time && transaction.opening_count > 0)
+    co_await transaction.opened.wait();
+  set_snapshot_time(context);
   snapshot.set_snapshot_time(to_underlying(transaction.snapshot_time));
+  if (!transaction.is_certain) {
+    const auto late = transaction.late_times.find(shard);
+    snapshot.set_uncertain_time(to_underlying(
+        std::max(transaction.snapshot_time,
+                 late == transaction.late_times.end() ? HybridTime{} : late->second)));
+  }
   snapshot.mutable_opened_shard_ids()->Add(transaction.opened_shard_ids.begin(),
                                            transaction.opened_shard_ids.end());
   snapshot.set_was_collection_absent(transaction.absent_names.contains(collection_name));

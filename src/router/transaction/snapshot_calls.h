@@ -1,9 +1,12 @@
 #pragma once
 
+#include <optional>
+
 // A command's calls to shards while Context::transaction is set.
 
 #include <string_view>
 
+#include "base/hybrid_clock.h"
 #include "base/identifiers.h"
 #include "base/result.h"
 #include "runtime/task.h"
@@ -22,7 +25,11 @@ namespace waybill::router {
 class Dispatcher;
 struct Context;
 
-// Fails if the snapshot may lack a write that `shard` had acknowledged before it began.
+// Neither changes a time that the snapshot already has. The default is the router's hybrid time.
+void set_snapshot_time(Context& context, std::optional<HybridTime> time = std::nullopt);
+Task<> open_available_shards(Context& context);
+
+// Opens `shard` on its first use. The first statement's concurrent calls set the snapshot's time.
 Task<Status> fill_snapshot_context(Context& context, ShardId shard,
                                    std::string_view collection_name,
                                    messages::SnapshotContext& snapshot);

@@ -10,6 +10,8 @@ constexpr Duration min_overdue_delay = 250ms;
 constexpr int overdue_factor = 4;
 constexpr Duration call_timeout = 5s;
 constexpr Duration retry_delay = 50ms;
+// A shard records for 65 s after its last use.
+constexpr Duration broadcast_interval = 30s;
 
 }  // namespace
 
@@ -22,9 +24,9 @@ std::uint64_t SnapshotOpener::request_exchange(ShardId shard) {
 }
 
 Task<> SnapshotOpener::run_exchanges(ShardId shard, Exchange& exchange) {
-  const messages::OpenSnapshotRequest request;
   while (exchange.sent_number < exchange.required_number) {
     ++exchange.sent_number;
+    const messages::OpenSnapshotRequest request = std::exchange(exchange.next_request, {});
     const MonotonicTime start_time = runtime_.get_monotonic_time();
     if (exchange.overdue_time == no_deadline) {
       exchange.overdue_time =
@@ -35,7 +37,7 @@ Task<> SnapshotOpener::run_exchanges(ShardId shard, Exchange& exchange) {
         messages::transaction_methods::open_snapshot, request, start_time + call_timeout);
     if (reply.ok()) {
       exchange.answered_number = exchange.sent_number;
-      exchange.applied_time = HybridTime{reply->applied_time()};
+      exchange.last_reply = *reply;
       exchange.overdue_time = no_deadline;
       exchange.last_duration = runtime_.get_monotonic_time() - start_time;
     } else {
@@ -61,7 +63,23 @@ Task<std::vector<std::uint32_t>> SnapshotOpener::open_available_shards(Monotonic
     }
     if (exchange.answered_number >= number) opened_ids.push_back(to_underlying(shard));
   }
+  next_broadcast_time_ = runtime_.get_deadline_after(broadcast_interval);
   co_return opened_ids;
+}
+
+bool SnapshotOpener::is_broadcast_due() const {
+  return runtime_.get_scheduler().get_recent_time() >= next_broadcast_time_;
+}
+
+Task<> SnapshotOpener::announce_retry(std::uint64_t retry_hash, MonotonicTime deadline) {
+  for (const auto& [shard, state] : shards_.get_shards()) {
+    if (state.is_listed) exchanges_[shard].next_request.add_retry_hashes(retry_hash);
+  }
+  co_await open_available_shards(deadline);
+}
+
+bool SnapshotOpener::is_retry_announced(ShardId shard, std::uint64_t retry_hash) const {
+  return std::ranges::count(exchanges_.at(shard).last_reply.retry_hashes(), retry_hash) > 0;
 }
 
 Task<Result<HybridTime>> SnapshotOpener::open_shards(std::vector<ShardId> shards,
@@ -83,7 +101,7 @@ Task<Result<HybridTime>> SnapshotOpener::open_shards(std::vector<ShardId> shards
       co_return make_error(ErrorCode::timeout, "shard {} did not open a snapshot by the deadline",
                            shards_.get_shard_name(shard));
     }
-    applied_time = std::max(applied_time, exchange.applied_time);
+    applied_time = std::max(applied_time, HybridTime{exchange.last_reply.applied_time()});
   }
   co_return applied_time;
 }

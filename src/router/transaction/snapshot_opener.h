@@ -3,14 +3,15 @@
 #include <map>
 #include <vector>
 
+#include "messages/transaction.pb.h"
 #include "router/dispatch/shard_directory.h"
 #include "runtime/task_group.h"
 
 namespace waybill::router {
 
-// Precedes each snapshot with an exchange with every shard's primary. That starts the recording of
-// previous versions there, and brings the router's hybrid clock past every acknowledged write,
-// through whichever router. Concurrent snapshots share one exchange per shard.
+// Precedes a snapshot's first use of a shard with an exchange with its primary. That starts the
+// recording of previous versions there, and brings the router's hybrid clock past every write that
+// the shard has acknowledged. Concurrent snapshots share one exchange per shard.
 class SnapshotOpener {
  public:
   SnapshotOpener(Runtime& runtime, ShardDirectory& shards)
@@ -22,6 +23,13 @@ class SnapshotOpener {
   // Waits for such an answer from each of `shards`, and returns their latest applied time.
   Task<Result<HybridTime>> open_shards(std::vector<ShardId> shards, MonotonicTime deadline);
 
+  // True if no open_available_shards has ended lately, so that a shard may stop its recording.
+  bool is_broadcast_due() const;
+
+  // Makes the transaction with `retry_hash` open all shards, on whichever router it begins.
+  Task<> announce_retry(std::uint64_t retry_hash, MonotonicTime deadline);
+  bool is_retry_announced(ShardId shard, std::uint64_t retry_hash) const;
+
  private:
   // The requests to one shard are numbered, and sent one at a time.
   struct Exchange {
@@ -32,7 +40,8 @@ class SnapshotOpener {
     // Until the first request since the last answer, no_deadline.
     MonotonicTime overdue_time = no_deadline;
     Duration last_duration{};
-    HybridTime applied_time{};
+    messages::OpenSnapshotRequest next_request;
+    messages::OpenSnapshotReply last_reply;
   };
 
   // Returns the number of a request that has not been sent yet.
@@ -42,6 +51,7 @@ class SnapshotOpener {
   Runtime& runtime_;
   ShardDirectory& shards_;
   std::map<ShardId, Exchange> exchanges_;
+  MonotonicTime next_broadcast_time_ = MonotonicTime::min();
   Condition answered_;
   TaskGroup tasks_;
 };

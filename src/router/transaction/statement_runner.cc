@@ -6,6 +6,7 @@
 #include "router/dispatch/config_calls.h"
 #include "router/transaction/recovery_token.h"
 #include "router/transaction/session_transaction.h"
+#include "router/transaction/snapshot_calls.h"
 #include "router/transaction/transaction_commands.h"
 
 namespace waybill::router {
@@ -49,19 +50,19 @@ Task<Status> open_snapshot(Context& context, Transaction& transaction) {
                            "readConcern.atClusterTime={} s is later than the cluster time",
                            get_seconds(*fields.at_time));
     }
-    transaction.snapshot_time = *fields.at_time;
+  } else if (!fields.has_autocommit) {
+    CO_RETURN_IF_ERROR(co_await open_all_shards(context));
+  } else {
+    const auto shard_count = std::ranges::count_if(
+        services.shards.get_shards(), [](const auto& entry) { return entry.second.is_listed; });
+    if (std::cmp_less_equal(shard_count, services.options.snapshot_broadcast_shard_count) ||
+        services.transactions->get_snapshot_opener().is_broadcast_due()) {
+      co_await open_available_shards(context);
+    }
     co_return Status();
   }
-  if (fields.has_autocommit) {
-    transaction.opened_shard_ids =
-        co_await services.transactions->get_snapshot_opener().open_available_shards(
-            context.get_deadline());
-    // No shard has the identifier zero, and an empty list would stand for all.
-    if (transaction.opened_shard_ids.empty()) transaction.opened_shard_ids.push_back(0);
-  } else {
-    CO_RETURN_IF_ERROR(co_await open_all_shards(context));
-  }
-  transaction.snapshot_time = clock.get_time();
+  transaction.is_certain = true;
+  set_snapshot_time(context, fields.at_time);
   co_return Status();
 }
 
@@ -121,15 +122,14 @@ Status check_active(const Transaction& transaction) {
 Task<Status> execute_statement(Context& context, Transaction& transaction) {
   if (context.request.transaction.is_start) {
     CO_RETURN_IF_ERROR(co_await open_snapshot(context, transaction));
-    transaction.id = messages::TransactionId{transaction.snapshot_time,
-                                             context.services.runtime.generate_random(),
-                                             transaction.number, encode_session(context)}
-                         .encode();
   } else {
     // Shedding a transaction that has begun would prolong its locks.
     context.admission.call_count = 1;
   }
-  co_return co_await context.command->handler(context);
+  CO_RETURN_IF_ERROR(co_await context.command->handler(context));
+  // The statement may have needed no shard.
+  set_snapshot_time(context);
+  co_return Status();
 }
 
 Task<Status> run_statement(Context& context) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -11,6 +12,13 @@
 #include "runtime/condition.h"
 
 namespace waybill::router {
+
+// What `create` and `createIndexes` have defined in a transaction.
+struct PendingCollection {
+  std::string options;
+  // The documents of query::IndexSpecification.
+  std::vector<std::string> indexes;
+};
 
 // What the commands of one transaction share on its router. Without an `id`, it is the snapshot of
 // one read and of its cursor.
@@ -24,7 +32,7 @@ struct Transaction {
     aborted,
   };
 
-  explicit Transaction(Runtime& runtime) : mutex(runtime) {}
+  explicit Transaction(Runtime& runtime) : mutex(runtime), opened(runtime) {}
 
   // An encoded messages::TransactionId, once the snapshot has been opened.
   std::string id;
@@ -32,6 +40,7 @@ struct Transaction {
   State state = State::active;
   // Completes "has been aborted".
   std::string abort_cause;
+  MonotonicTime start_time;
   // When it is aborted if it is active, and otherwise forgotten.
   MonotonicTime expiry_time;
   // Held by each of its commands.
@@ -39,12 +48,23 @@ struct Transaction {
   // A statement has succeeded.
   bool has_answer = false;
 
+  // False until the first statement's shards have answered.
+  bool has_snapshot_time = false;
+  // The client chose the time, or every shard had answered before it.
+  bool is_certain = false;
   HybridTime snapshot_time{};
+  // Of the first statement's calls that wait for their shards. Notified when one ends.
+  std::size_t opening_count = 0;
+  Condition opened;
+  // The applied times of the shards that first answered after snapshot_time.
+  std::map<ShardId, HybridTime> late_times;
   // See messages::SnapshotContext.
   std::vector<std::uint32_t> opened_shard_ids;
   // Had no collection at snapshot_time.
   std::set<std::string, std::less<>> absent_names;
 
+  // By name. Each is created before the first write to it, or else before the commit.
+  std::map<std::string, PendingCollection, std::less<>> pending_collections;
   // Were sent a write, and so may hold locks.
   std::set<ShardId> written_shards;
   // Have changed documents. The first is the coordinator.

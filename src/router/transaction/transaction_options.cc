@@ -13,7 +13,7 @@ constexpr auto snapshot_commands =
     std::to_array<std::string_view>({"find", "aggregate", "distinct"});
 constexpr auto other_statement_commands = std::to_array<std::string_view>(
     {"insert", "update", "delete", "findAndModify", "getMore", "killCursors", "hello", "isMaster",
-     "buildInfo", "connectionStatus"});
+     "buildInfo", "connectionStatus", "create", "createIndexes"});
 // Each reads something other than a collection's documents, or writes outside the transaction.
 constexpr auto refused_stages =
     std::to_array<std::string_view>({"$changeStream", "$collStats", "$currentOp", "$indexStats",
@@ -32,13 +32,12 @@ bool contains(std::span<const std::string_view> names, std::string_view name) {
   return std::ranges::count(names, name) > 0;
 }
 
-Status check_enabled(const Context& context) {
+Status check_cluster_version(const Context& context) {
   const TransactionFields& fields = context.request.transaction;
   const std::string_view feature =
       fields.has_autocommit || fields.is_start ? "a multi-document transaction"
       : fields.is_snapshot_level               ? "readConcern level 'snapshot'"
                                                : "option 'readConcern.atClusterTime'";
-  if (!context.services.options.enable_test_commands) return make_unsupported_error(feature);
   if (context.services.shards.is_loaded() &&
       context.services.shards.get_cluster_version() < ClusterVersion::release_0_3) {
     return make_error(ErrorCode::illegal_operation,
@@ -101,7 +100,7 @@ Status check_statement(const Command& command, const Request& request) {
 Status check_transaction_options(const Context& context) {
   const Request& request = context.request;
   const TransactionFields& fields = request.transaction;
-  RETURN_IF_ERROR(check_enabled(context));
+  RETURN_IF_ERROR(check_cluster_version(context));
   if (fields.at_time && (!fields.is_snapshot_level || fields.has_after_time)) {
     return make_error(
         ErrorCode::invalid_options,

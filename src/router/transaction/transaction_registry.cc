@@ -28,6 +28,11 @@ TransactionRegistry::TransactionRegistry(Runtime& runtime, const Options& option
       snapshot_opener_(runtime, shards),
       commit_count_(get_outcome_counter(runtime, "committed")),
       abort_count_(get_outcome_counter(runtime, "aborted")),
+      active_count_(runtime.get_metrics().get_gauge(
+          "waybill_active_transactions", "Transactions whose commit or abort has not begun.")),
+      durations_(runtime.get_metrics().get_histogram(
+          "waybill_transaction_duration_seconds",
+          "From a transaction's first statement to its commit.")),
       tasks_(runtime, WorkClass::point) {}
 
 std::shared_ptr<Transaction> TransactionRegistry::find_transaction(
@@ -46,6 +51,8 @@ Result<std::shared_ptr<Transaction>> TransactionRegistry::start_transaction(Sess
   if (transaction) abort_transaction(*transaction, "by a later transaction of its session");
   transaction = std::make_shared<Transaction>(runtime_);
   transaction->number = number;
+  transaction->start_time = runtime_.get_scheduler().get_recent_time();
+  active_count_.add_value(1);
   transaction->expiry_time = runtime_.get_deadline_after(options_.transaction_lifetime);
   if (!std::exchange(is_expiry_running_, true)) tasks_.spawn(run_expiry(), WorkClass::maintenance);
   return transaction;
@@ -56,6 +63,7 @@ void TransactionRegistry::abort_transaction(Transaction& transaction, std::strin
   transaction.state = State::aborted;
   transaction.abort_cause = std::move(cause);
   abort_count_.increment();
+  active_count_.add_value(-1);
   for (const ShardId shard : transaction.written_shards)
     tasks_.spawn_inline(release_locks(shard, transaction.id));
 }
@@ -71,6 +79,7 @@ void TransactionRegistry::begin_commit(Transaction& transaction) {
   CHECK(transaction.state == State::active, "state={} cannot begin a commit",
         to_underlying(transaction.state));
   transaction.state = State::committing;
+  active_count_.add_value(-1);
   // A driver repeats a commit for up to two minutes.
   transaction.expiry_time = runtime_.get_deadline_after(2 * options_.transaction_lifetime);
   for (const messages::Participant& participant : transaction.participants)
@@ -86,11 +95,13 @@ void TransactionRegistry::finish_commit(Transaction& transaction,
     transaction.state = State::committed;
     transaction.commit_time = HybridTime{decision.commit_time()};
     commit_count_.increment();
+    durations_.record_duration(runtime_.get_monotonic_time() - transaction.start_time);
   } else if (decision.outcome() == messages::Decision::ABORTED) {
     // A coordinator that had lost the transaction has told no other participant.
     for (const messages::Participant& participant : transaction.participants)
       transaction.written_shards.insert(ShardId{participant.shard().id()});
     transaction.state = State::active;
+    active_count_.add_value(1);
     abort_transaction(transaction,
                       "on a shard: by a failover, by its lifetime, or for a write or a catalog "
                       "change that needed its documents");

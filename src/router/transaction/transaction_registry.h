@@ -23,6 +23,7 @@ class TransactionRegistry {
 
   // Returns null if the session has none.
   std::shared_ptr<Transaction> find_transaction(const SessionKey& session) const;
+  const auto& get_transactions() const { return transactions_; }
   // Aborts the session's previous transaction, if that is active.
   Result<std::shared_ptr<Transaction>> start_transaction(SessionKey session, std::int64_t number);
 
@@ -45,6 +46,8 @@ class TransactionRegistry {
   std::map<SessionKey, std::shared_ptr<Transaction>> transactions_;
   Counter& commit_count_;
   Counter& abort_count_;
+  Gauge& active_count_;
+  Histogram& durations_;
   bool is_expiry_running_ = false;
   TaskGroup tasks_;
 };

@@ -9,6 +9,7 @@
 #include "messages/write_error.h"
 #include "router/dispatch/config_calls.h"
 #include "router/read/shard_scan.h"
+#include "router/transaction/pending_collections.h"
 #include "router/transaction/session_transaction.h"
 #include "router/transaction/snapshot_calls.h"
 #include "router/write/keyless_write.h"
@@ -76,6 +77,9 @@ class TransactionWriter {
 };
 
 Task<Status> TransactionWriter::run_statements() {
+  const std::string& name = context_.request.collection_name;
+  if (transaction_.pending_collections.contains(name))
+    CO_RETURN_IF_ERROR(co_await create_pending_collection(context_, transaction_, name));
   while (advance_to_pending()) {
     CO_ASSIGN_OR_RETURN(const CollectionView view, co_await dispatcher_.begin_attempt());
     CO_RETURN_IF_ERROR(
@@ -106,8 +110,8 @@ bool TransactionWriter::advance_to_pending() {
 Task<Status> TransactionWriter::handle_absent_collection() {
   WriteStatement& statement = command_.statements[next_index_];
   if (statement.kind == messages::STATEMENT_KIND_INSERT || statement.is_upsert) {
-    CO_RETURN_IF_ERROR(co_await create_collection(context_, context_.request.collection_name));
-    co_return Status();
+    co_return co_await create_pending_collection(context_, transaction_,
+                                                 context_.request.collection_name);
   }
   const Status syntax = co_await check_statement_syntax(context_, command_, next_index_);
   statement.result = syntax.ok() ? StatementResult() : messages::make_failed_result(syntax.error());
@@ -298,11 +302,18 @@ void TransactionWriter::add_participant(ShardId shard, std::uint64_t term) {
 }
 
 Task<Result<Replies>> TransactionWriter::send_requests(Requests& requests) {
+  std::vector<Task<Status>> openings;
   for (auto& [shard, request] : requests) {
-    CO_RETURN_IF_ERROR(co_await fill_snapshot_context(
-        context_, shard, context_.request.collection_name, *request.mutable_context()));
-    request.mutable_context()->set_transaction_id(transaction_.id);
+    openings.push_back(fill_snapshot_context(context_, shard, context_.request.collection_name,
+                                             *request.mutable_context()));
   }
+  for (Status& status : co_await await_calls(context_.services.runtime, std::move(openings))) {
+    if (status.ok()) continue;
+    dispatcher_.record_failure(std::move(status).error());
+    co_return Replies();
+  }
+  for (auto& [shard, request] : requests)
+    request.mutable_context()->set_transaction_id(transaction_.id);
   if (transaction_.state != Transaction::State::active) co_return make_aborted_error(transaction_);
   std::vector<Task<Result<TransactionWriteReply>>> calls;
   for (const auto& [shard, request] : requests) {

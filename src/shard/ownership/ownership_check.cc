@@ -143,9 +143,14 @@ Task<Result<const Collection*>> OwnershipCheck::admit_after_locks(
     const messages::RequestHeader& header, const KeyAccess& access, MonotonicTime deadline) {
   const IncarnationId incarnation{header.incarnation()};
   const std::shared_ptr<const Schema> schema = catalog_.find_latest_collection(incarnation)->schema;
-  CO_RETURN_IF_ERROR(co_await catalog_.get_locks().wait_until_unblocked(
-      *schema, access, options_.transaction_lock_delay,
-      header.skips_queue() ? MonotonicTime::min() : deadline));
+  {
+    // The waiters leave the rest of max_concurrent_requests to the requests for other keys.
+    const bool may_wait = !header.skips_queue() && queued_count_ < options_.max_queued_requests;
+    const ScopedCount queued(queued_count_);
+    CO_RETURN_IF_ERROR(co_await catalog_.get_locks().wait_until_unblocked(
+        *schema, access, options_.transaction_lock_delay,
+        may_wait ? deadline : MonotonicTime::min()));
+  }
   if (const Collection* collection = try_admit_request(header, access, /*has_waited=*/true))
     co_return collection;
   co_return co_await admit_request(header, access, deadline);

@@ -16,6 +16,7 @@ struct CommitInput {
 
 struct CommitPlan {
   std::vector<Mutation> mutations;
+  std::size_t byte_count = 0;
   // Of `mutations`, if they exceed a log entry.
   std::vector<storage::Value> fragments;
 };
@@ -43,7 +44,6 @@ std::vector<std::shared_ptr<const Schema>> find_schemas(const Catalog& catalog,
 Result<CommitPlan> plan_commit(const CommitInput& input, PlanLimits limits) {
   limits.is_on_loop = false;
   CommitPlan plan;
-  std::size_t payload_bytes = 0;
   for (std::size_t index = 0; index < input.writes.size(); ++index) {
     if (!input.schemas[index]) continue;
     const Schema& schema = *input.schemas[index];
@@ -53,11 +53,11 @@ Result<CommitPlan> plan_commit(const CommitInput& input, PlanLimits limits) {
     ChangePlan changed;
     RETURN_IF_ERROR(plan_change(schema, change, {.is_checked = false}, limits, changed));
     for (Mutation& mutation : changed.mutations) {
-      payload_bytes += get_encoded_size(mutation);
+      plan.byte_count += get_encoded_size(mutation);
       plan.mutations.push_back(std::move(mutation));
     }
   }
-  if (payload_bytes > limits.slice_bytes)
+  if (plan.byte_count > limits.slice_bytes)
     plan.fragments = encode_fragments(plan.mutations, limits.slice_bytes);
   return plan;
 }
@@ -84,6 +84,22 @@ std::uint32_t count_changes(Statistics& statistics, const CommitInput& input) {
 
 }  // namespace
 
+Task<Status> wait_for_decision_capacity(TransactionContext& context, WriteBatch& write_batch,
+                                        std::size_t byte_count) {
+  // Of the marker, the record and the removals of the parts.
+  constexpr std::size_t overhead_bytes = 256;
+  if (!write_batch.lacks_capacity()) {
+    context.used_decision_bytes = 0;
+    co_return Status();
+  }
+  const std::size_t total_bytes = context.used_decision_bytes + byte_count + overhead_bytes;
+  if (total_bytes > reserved_decision_bytes) co_return co_await write_batch.wait_for_capacity();
+  WAYBILL_PROBE(context.runtime, "transaction_finished_without_capacity");
+  context.used_decision_bytes = total_bytes;
+  set_work_class(context.runtime, WorkClass::point);
+  co_return Status();
+}
+
 Task<Status> append_commit_entry(TransactionContext& context, WriteBatch& write_batch,
                                  CommitMarker marker, std::vector<WriteSet::Write> writes,
                                  const CommitRecordStager& stage_records) {
@@ -107,7 +123,12 @@ Task<Status> append_commit_entry(TransactionContext& context, WriteBatch& write_
       CO_RETURN_IF_ERROR(
           co_await fragments->commit_fragments(plan.mutations, std::move(plan.fragments)));
     }
-    if (write_batch.lacks_capacity()) CO_RETURN_IF_ERROR(co_await write_batch.wait_for_capacity());
+    if (marker.coordinator_shard_id() != 0) {
+      CO_RETURN_IF_ERROR(
+          co_await wait_for_decision_capacity(context, write_batch, plan.byte_count));
+    } else if (write_batch.lacks_capacity()) {
+      CO_RETURN_IF_ERROR(co_await write_batch.wait_for_capacity());
+    }
     const WriteBatch::Step step = [&]() -> Status {
       if (find_schemas(context.catalog, input->writes) != input->schemas) return {};
       if (marker.commit_time() == 0)

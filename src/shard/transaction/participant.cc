@@ -65,6 +65,7 @@ Task<Status> Participant::log_parts(Transaction& transaction,
   const Options& options = context_.options;
   WriteBatch write_batch(context_);
   CO_RETURN_IF_ERROR(write_batch.check_primary());
+  CO_RETURN_IF_ERROR(context_.transactions.check_decision_space());
   const std::vector<std::string_view> keys = transaction.list_locked_keys();
   auto encode = [keys = std::vector<std::string>(keys.begin(), keys.end()),
                  writes = transaction.write_set.get_writes(),
@@ -155,7 +156,7 @@ Task<Status> Participant::log_decision(Transaction& transaction, const Decision&
   WriteBatch write_batch(context_);
   CO_RETURN_IF_ERROR(write_batch.check_primary());
   if (decision.outcome() == Decision::ABORTED) {
-    if (write_batch.lacks_capacity()) CO_RETURN_IF_ERROR(co_await write_batch.wait_for_capacity());
+    CO_RETURN_IF_ERROR(co_await wait_for_decision_capacity(context_, write_batch, 0));
     const WriteBatch::Step step = [&] {
       stage_part_removals(write_batch, transaction);
       return Status();

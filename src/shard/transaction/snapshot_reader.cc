@@ -45,8 +45,9 @@ Task<Result<bool>> SnapshotReader::wait_for_earlier_changes(const Schema& schema
     committed.error().outcome_unknown = false;
     co_return std::move(committed).error();
   }
+  const HybridTime last_time = std::max(get_time(), HybridTime{snapshot_.uncertain_time()});
   LockTable::Holder* const holder =
-      context_.catalog.get_locks().find_prepared_holder(schema, access, get_time());
+      context_.catalog.get_locks().find_prepared_holder(schema, access, last_time);
   if (holder == nullptr) co_return false;
   WAYBILL_PROBE(context_.runtime, "snapshot_waited_for_prepared");
   if (!co_await holder->get_condition().wait(deadline_)) co_return make_locked_error();
@@ -99,6 +100,7 @@ Task<Result<ScanSnapshots::Entry>> SnapshotReader::build_view(KeyAccess access) 
         make_interval_range(schema.document_prefix, get_hull(intervals));
     std::vector<storage::Memtable> overrides;
     if (context_.history.may_be_changed_after(get_time(), range)) {
+      CO_RETURN_IF_ERROR(context_.history.check_certain(snapshot_, range));
       CO_ASSIGN_OR_RETURN(std::optional<storage::Memtable> undo,
                           context_.history.build_undo(snapshot_, schema.incarnation));
       if (!undo) {

@@ -5,10 +5,32 @@
 
 namespace waybill::shard {
 
-Task<Result<messages::OpenSnapshotReply>> open_snapshot(TransactionContext& context) {
+namespace {
+
+// A driver repeats a transaction at once. A lost hash costs one more retry.
+constexpr Duration retry_hash_lifetime = 5s;
+constexpr std::size_t max_retry_hash_count = 256;
+
+void exchange_retry_hashes(TransactionContext& context,
+                           const messages::OpenSnapshotRequest& request,
+                           messages::OpenSnapshotReply& reply) {
+  auto& hashes = context.retry_hashes;
+  const MonotonicTime now = context.runtime.get_scheduler().get_recent_time();
+  for (const std::uint64_t hash : request.retry_hashes())
+    hashes.emplace_back(hash, now + retry_hash_lifetime);
+  while (!hashes.empty() && (hashes.size() > max_retry_hash_count || hashes.front().second < now))
+    hashes.pop_front();
+  for (const auto& [hash, expiry_time] : hashes) reply.add_retry_hashes(hash);
+}
+
+}  // namespace
+
+Task<Result<messages::OpenSnapshotReply>> open_snapshot(
+    TransactionContext& context, const messages::OpenSnapshotRequest& request) {
   CO_ASSIGN_OR_RETURN(const replication::Term term, context.replica.check_primary());
   context.history.keep_recording();
   messages::OpenSnapshotReply reply;
+  exchange_retry_hashes(context, request, reply);
   reply.set_applied_time(to_underlying(context.replica.get_applied_time()));
   CO_RETURN_IF_ERROR(co_await context.replica.confirm_primary(
       term, get_request_deadline(context.runtime), replication::Urgency::immediate));
@@ -17,7 +39,8 @@ Task<Result<messages::OpenSnapshotReply>> open_snapshot(TransactionContext& cont
 
 Task<Status> check_absent_name(TransactionContext& context,
                                const messages::CheckAbsentNameRequest& request) {
-  CO_RETURN_IF_ERROR(co_await open_snapshot(context));
+  CO_RETURN_IF_ERROR(
+      co_await open_snapshot(context, messages::OpenSnapshotRequest::default_instance()));
   co_return context.history.check_absent_name(HybridTime{request.snapshot_time()}, request.name());
 }
 

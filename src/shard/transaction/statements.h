@@ -6,7 +6,8 @@
 
 namespace waybill::shard {
 
-Task<Result<messages::OpenSnapshotReply>> open_snapshot(TransactionContext& context);
+Task<Result<messages::OpenSnapshotReply>> open_snapshot(
+    TransactionContext& context, const messages::OpenSnapshotRequest& request);
 
 Task<Status> check_absent_name(TransactionContext& context,
                                const messages::CheckAbsentNameRequest& request);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "query/work_budget.h"
 #include "runtime/executor.h"
 #include "shard/read/reads.h"
@@ -16,6 +18,10 @@ struct TransactionContext : LogContext {
   DocumentWriter& document_writer;
   VersionHistory& history;
   TransactionTable& transactions;
+  // Each of OpenSnapshotReply.retry_hashes, and its expiry time.
+  std::deque<std::pair<std::uint64_t, MonotonicTime>> retry_hashes;
+  // Of reserved_decision_bytes, since the log last had capacity.
+  std::size_t used_decision_bytes = 0;
 };
 
 // Returns the result of `job`, which owns its input of `byte_count` bytes and may run twice. It

@@ -61,7 +61,7 @@ Task<Result<Reply>> TransactionService::serve_statement(const Request& request,
 
 void TransactionService::register_handlers(rpc::Server& server) {
   server.register_handler(methods::open_snapshot,
-                          [this](auto&& /*request*/) { return open_snapshot(context_); });
+                          [this](auto&& request) { return open_snapshot(context_, request); });
   server.register_handler(methods::list_transactions,
                           [this](auto&& /*request*/) { return list_transactions(context_); });
   server.register_handler(methods::check_absent_name, [this](auto&& request) {
@@ -98,6 +98,11 @@ Status TransactionService::apply_entry(std::span<const Mutation> mutations, Hybr
       origin = {HybridTime{marker.commit_time()}, marker.coordinator_shard_id()};
       CHECK(origin.coordinator_shard_id == 0 ? origin.time == time : origin.time < time,
             "commit_time={} is in an entry of time={}", marker.commit_time(), to_underlying(time));
+      if (origin.coordinator_shard_id != 0) {
+        const TransactionPointer transaction =
+            transactions_.find_transaction(marker.transaction_id());
+        if (transaction) origin.prepare_time = transaction->get_prepare_time();
+      }
       transactions_.apply_commit(marker.transaction_id(), origin.time);
     } else if (mutation.key.starts_with(prepared_tag)) {
       RETURN_IF_ERROR(transactions_.apply_prepared_part(mutation));

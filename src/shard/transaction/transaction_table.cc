@@ -111,10 +111,15 @@ Status TransactionTable::add_write(Transaction& transaction, WriteSet::Write wri
                       "a transaction can write at most {} documents and {} bytes on one shard",
                       options.max_transaction_documents, options.max_transaction_bytes);
   }
-  if (byte_count_ <= options.max_total_transaction_bytes) return {};
+  if (byte_count_ <= options.max_total_transaction_bytes) return check_decision_space();
   return make_error(ErrorCode::write_conflict,
                     "the open transactions on {} have written more than {} bytes",
                     context_.replica.get_replica_set().name(), options.max_total_transaction_bytes);
+}
+
+Status TransactionTable::check_decision_space() const {
+  // An entry also has change records and index entries.
+  return 2 * byte_count_ <= reserved_decision_bytes ? Status() : context_.store.check_free_space();
 }
 
 void TransactionTable::discard_writes(Transaction& transaction) {

@@ -47,6 +47,10 @@ struct Transaction : LockTable::Holder {
 
 using TransactionPointer = std::shared_ptr<Transaction>;
 
+// The decisions of prepared transactions may take this much of the disk space that a set keeps for
+// changes of the catalog. So a disk that fills after a prepare leaves no key unreadable.
+inline constexpr std::size_t reserved_decision_bytes = 128 * kibibyte;
+
 // The transactions of one member. The prepared ones follow the log, in every role.
 class TransactionTable {
  public:
@@ -71,6 +75,8 @@ class TransactionTable {
   // Fails if the write would exceed a limit.
   Status add_write(Transaction& transaction, WriteSet::Write write,
                    std::span<const Mutation> index_entries);
+  // Fails on a full disk unless reserved_decision_bytes suffice to commit all write sets.
+  Status check_decision_space() const;
   void discard_writes(Transaction& transaction);
 
   // Replaces all transactions with the prepared ones of the Store.

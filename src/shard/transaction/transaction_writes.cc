@@ -139,6 +139,9 @@ Task<Result<messages::TransactionWriteReply>> StatementWriter::execute() {
       co_await yield_if_needed(context_.runtime);
       continue;
     }
+    // A retry needs only a later snapshot, and no other shard.
+    if (result.error().detail == messages::uncertain_detail)
+      result.error() = make_error(ErrorCode::write_conflict, "{}", result.error().message);
     const ErrorCode code = result.error().code;
     // A refused statement has changed nothing, although it may have taken locks.
     if (is_internal_code(code) && index > 0) break;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "messages/transaction_methods.h"
 #include "runtime/executor.h"
 #include "shard/index/index_entry.h"
 #include "storage/store/sorted_run.h"
@@ -19,23 +20,36 @@ constexpr std::uint64_t max_visited_count = 2048;
 // Of a Version, its allocations and its slot in the hash table.
 constexpr std::size_t version_overhead_bytes = 192;
 
-Status check_coordinator(const messages::SnapshotContext& snapshot, std::uint32_t shard_id) {
-  const auto& opened_ids = snapshot.opened_shard_ids();
-  if (shard_id == 0 || opened_ids.empty() || std::ranges::count(opened_ids, shard_id) > 0)
-    return {};
-  return make_error(
-      ErrorCode::snapshot_unavailable,
-      "the shard with id={} did not answer when the snapshot began, and has committed "
-      "a write that may precede it",
-      shard_id);
+Error make_uncertain_error() {
+  Error error = make_error(ErrorCode::snapshot_unavailable,
+                           "a document was written at about the time when the transaction began, "
+                           "on a shard that it had not contacted yet; retry the transaction");
+  error.detail = messages::uncertain_detail;
+  return error;
+}
+
+// For a version after the snapshot's time.
+Status check_origin(const messages::SnapshotContext& snapshot,
+                    const VersionHistory::CommitOrigin& origin) {
+  const HybridTime uncertain_time{snapshot.uncertain_time()};
+  const bool is_uncertain =
+      origin.coordinator_shard_id == 0
+          ? origin.time <= uncertain_time
+          : origin.prepare_time <= uncertain_time &&
+                std::ranges::count(snapshot.opened_shard_ids(), origin.coordinator_shard_id) == 0;
+  return is_uncertain ? make_uncertain_error() : Status();
+}
+
+bool have_same_keys(const CollectionRecord& left, const CollectionRecord& right) {
+  return left.metadata().key_version() == right.metadata().key_version() &&
+         left.has_current_keys() == right.has_current_keys() &&
+         left.lost_ranges().SerializeAsString() == right.lost_ranges().SerializeAsString();
 }
 
 bool have_same_schema(const CollectionRecord& left, const CollectionRecord& right) {
-  return left.metadata().key_version() == right.metadata().key_version() &&
+  return have_same_keys(left, right) &&
          left.metadata().index_version() == right.metadata().index_version() &&
-         left.building_index_ids_size() == right.building_index_ids_size() &&
-         left.has_current_keys() == right.has_current_keys() &&
-         left.lost_ranges().SerializeAsString() == right.lost_ranges().SerializeAsString();
+         left.building_index_ids_size() == right.building_index_ids_size();
 }
 
 }  // namespace
@@ -124,6 +138,13 @@ void VersionHistory::record_document(std::span<const Mutation> index_entries,
   add_version(std::move(version));
 }
 
+bool VersionHistory::is_empty_since_creation(IncarnationId incarnation) const {
+  const auto first = std::ranges::find(catalog_events_, incarnation, &CatalogEvent::incarnation);
+  return first != catalog_events_.end() && first->kind == CatalogEvent::Kind::creation &&
+         first->time >= horizon_ &&
+         !may_be_changed_after(first->time, make_incarnation_range(document_tag, incarnation));
+}
+
 Status VersionHistory::record_collection(const Mutation& mutation, CatalogEvent event) {
   ASSIGN_OR_RETURN(const auto record, parse_record<CollectionRecord>(*mutation.value));
   event.incarnation = split_key(collection_tag, mutation.key).incarnation;
@@ -133,9 +154,14 @@ Status VersionHistory::record_collection(const Mutation& mutation, CatalogEvent 
     return {};
   }
   if (have_same_schema(collection->record, record)) return {};
-  event.kind = CatalogEvent::Kind::schema_change;
+  const bool has_same_name = record.metadata().name() == collection->schema->name;
+  // A transaction can create a collection with its indexes, and then write to it.
+  if (!has_same_name || !have_same_keys(collection->record, record) ||
+      !is_empty_since_creation(event.incarnation)) {
+    event.kind = CatalogEvent::Kind::schema_change;
+  }
   catalog_events_.push_back(event);
-  if (record.metadata().name() == collection->schema->name) return {};
+  if (has_same_name) return {};
   event.kind = CatalogEvent::Kind::name_end;
   event.name = collection->schema->name;
   catalog_events_.push_back(std::move(event));
@@ -275,11 +301,24 @@ bool VersionHistory::may_be_changed_after(HybridTime time, const storage::KeyRan
                              [&](const Version& version) { return range.contains(version.key); });
 }
 
+Status VersionHistory::check_certain(const messages::SnapshotContext& snapshot,
+                                     const storage::KeyRange& range) const {
+  const VersionNumber first_number = find_first_number(HybridTime{snapshot.snapshot_time()});
+  const VersionNumber end_number = find_first_number(HybridTime{snapshot.uncertain_time()});
+  if (end_number > first_number + max_visited_count) return make_uncertain_error();
+  for (VersionNumber number = first_number; number < end_number; ++number) {
+    const Version& version = versions_[number - first_number_];
+    if (version.origin.coordinator_shard_id == 0 && range.contains(version.key))
+      return make_uncertain_error();
+  }
+  return {};
+}
+
 Result<std::optional<storage::Value>> VersionHistory::find_document(
     const messages::SnapshotContext& snapshot, std::string_view storage_key) const {
   const Version* version = find_first_version(HybridTime{snapshot.snapshot_time()}, storage_key);
   if (version == nullptr) return std::nullopt;
-  RETURN_IF_ERROR(check_coordinator(snapshot, version->origin.coordinator_shard_id));
+  RETURN_IF_ERROR(check_origin(snapshot, version->origin));
   WAYBILL_PROBE(context_.runtime, "snapshot_read_previous_version");
   return std::optional(version->previous_value);
 }
@@ -305,11 +344,15 @@ Result<std::optional<storage::Memtable>> VersionHistory::build_undo(
       continue;
     }
     undo.changes.put(version.key, version.previous_value, {});
-    undo.coordinator_shard_ids.insert(version.origin.coordinator_shard_id);
+    const CommitOrigin& origin = version.origin;
+    if (origin.coordinator_shard_id == 0) continue;
+    HybridTime& earliest =
+        undo.prepare_times.emplace(origin.coordinator_shard_id, origin.prepare_time).first->second;
+    earliest = std::min(earliest, origin.prepare_time);
   }
   if (end_number < get_end_number()) return std::nullopt;
-  for (const std::uint32_t shard_id : undo.coordinator_shard_ids)
-    RETURN_IF_ERROR(check_coordinator(snapshot, shard_id));
+  for (const auto& [shard_id, prepare_time] : undo.prepare_times)
+    RETURN_IF_ERROR(check_origin(snapshot, {{}, shard_id, prepare_time}));
   return std::optional(undo.changes);
 }
 

@@ -22,7 +22,9 @@ class VersionHistory {
   // When an entry's changes take effect, if that precedes the entry.
   struct CommitOrigin {
     HybridTime time{};
+    // Both are zero unless another shard has decided the commit.
     std::uint32_t coordinator_shard_id = 0;
+    HybridTime prepare_time{};
   };
 
   // `context` is first used by keep_recording.
@@ -48,6 +50,9 @@ class VersionHistory {
   }
   // False only if no key of `range` has changed after `time`.
   bool may_be_changed_after(HybridTime time, const storage::KeyRange& range) const;
+  // Fails if an uncertain version that the shard decided itself may be in `range`.
+  Status check_certain(const messages::SnapshotContext& snapshot,
+                       const storage::KeyRange& range) const;
   // Returns the document at the snapshot's time, or nullopt if that is the applied one.
   Result<std::optional<storage::Value>> find_document(const messages::SnapshotContext& snapshot,
                                                       std::string_view storage_key) const;
@@ -86,7 +91,8 @@ class VersionHistory {
   struct Undo {
     storage::Memtable changes;
     VersionNumber next_number = 0;
-    std::set<std::uint32_t> coordinator_shard_ids;
+    // The earliest prepare_time of `changes`, by coordinator_shard_id.
+    std::map<std::uint32_t, HybridTime> prepare_times;
     MonotonicTime use_time;
   };
 
@@ -98,6 +104,7 @@ class VersionHistory {
   void add_version(Version version);
   void record_document(std::span<const Mutation> index_entries, const Mutation& mutation,
                        const Version& common);
+  bool is_empty_since_creation(IncarnationId incarnation) const;
   Status record_collection(const Mutation& mutation, CatalogEvent event);
   void record_ownership(const Mutation& mutation, CatalogEvent event);
   void evict_first_version();

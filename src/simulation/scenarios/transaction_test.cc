@@ -347,6 +347,84 @@ TEST_F(TransactionScenario, AnUnavailableShardDelaysOtherTransactionsOnlyOnce) {
   EXPECT_LT(world_.get_time() - start_time, 100ms);
 }
 
+TEST_F(TransactionScenario, WaitsForALockDoNotStallTheOtherKeysOfAShard) {
+  ASSERT_TRUE(run_task(move_account(2, "shard1")).is_ok);
+  commit_without_finish();
+  for (int count = 0; count < 200; ++count)
+    start_task(read_account(connect_client(0, single_attempt).session, 1));
+  for (int round = 0; round < 30; ++round) {
+    world_.run_for(50ms);
+    const Duration start_time = world_.get_time();
+    EXPECT_TRUE(run_task(read_account(connect_client(0, single_attempt).session, 2)).is_ok);
+    EXPECT_LT(world_.get_time() - start_time, 50ms);
+  }
+}
+
+TEST_F(TransactionScenario, ACollectionAndItsIndexesAreCreatedWithTheFirstWriteOrTheCommit) {
+  const std::string create_index =
+      "'createIndexes': 'seats', 'indexes': [{'key': {'seat': 1}, 'name': 's', 'unique': true}]";
+  TransactionClient& aborted = start_transaction();
+  ASSERT_EQ(run_statement(aborted, create_index), 0);
+  ASSERT_TRUE(run_task(aborted.send_abort(1)).is_ok);
+  EXPECT_FALSE(run_plain("{'listIndexes': 'seats'}").is_ok);
+
+  TransactionClient& client = start_transaction();
+  ASSERT_EQ(run_statement(client, "'create': 'rows'"), 0);
+  ASSERT_EQ(run_statement(client, create_index), 0);
+  ASSERT_EQ(run_statement(client, "'insert': 'seats', 'documents': [{'seat': 1}]"), 0);
+  EXPECT_FALSE(run_plain("{'listIndexes': 'rows'}").is_ok);
+  ASSERT_TRUE(run_task(client.send_commit(1)).is_ok);
+  EXPECT_TRUE(run_plain("{'listIndexes': 'rows'}").is_ok);
+
+  EXPECT_EQ(ErrorCode{run_statement(start_transaction(),
+                                    "'insert': 'seats', 'documents': [{'seat': 1}]")},
+            ErrorCode::duplicate_key);
+  EXPECT_EQ(run_statement(start_transaction(), create_index), 0);
+  EXPECT_EQ(ErrorCode{run_statement(
+                start_transaction(),
+                "'createIndexes': 'rows', 'indexes': [{'key': {'a': 1}, 'name': 'a'}]")},
+            ErrorCode::not_supported_in_transaction);
+}
+
+// As in a cluster of many shards.
+class LazyTransactionScenario : public TransactionScenario {
+ protected:
+  LazyTransactionScenario()
+      : TransactionScenario(
+            [](node::Settings& settings) { settings.router.snapshot_broadcast_shard_count = 0; }) {}
+
+  void SetUp() override {
+    TransactionScenario::SetUp();
+    // A router's first transaction opens all shards.
+    for (const std::size_t router_index : {1, 2})
+      ASSERT_EQ(run_statement(start_transaction(router_index), format_find(0)), 0);
+  }
+};
+
+TEST_F(LazyTransactionScenario, ATransactionContactsOnlyItsShards) {
+  const MessageRule& rule =
+      hold_rule(intercept_requests(methods::open_snapshot.id, MessageAction::drop, "", "shard0"));
+  ASSERT_TRUE(run_task(write_transfer().send_commit(1)).is_ok);
+  EXPECT_THAT(rule.get_matches(), IsEmpty());
+}
+
+TEST_F(LazyTransactionScenario, AnUncertainVersionFailsOnlyTheFirstAttempt) {
+  TransactionClient& client = start_transaction(1);
+  ASSERT_EQ(run_statement(client, format_find(0)), 0);
+  // Gives shard1 a time beyond the snapshot's.
+  ASSERT_TRUE(run_plain("{" + format_deposit(0, 1) + "}").is_ok);
+  ASSERT_TRUE(run_plain("{" + format_deposit(1, 1) + "}").is_ok);
+  EXPECT_EQ(ErrorCode{run_statement(client, format_find(1))}, ErrorCode::snapshot_unavailable);
+  EXPECT_TRUE(is_transient(last_result_));
+
+  client.start_transaction(2);
+  ASSERT_EQ(run_statement(client, format_find(0)), 0);
+  ASSERT_TRUE(run_plain("{" + format_deposit(0, 1) + "}").is_ok);
+  ASSERT_TRUE(run_plain("{" + format_deposit(1, 1) + "}").is_ok);
+  ASSERT_EQ(run_statement(client, format_find(1)), 0);
+  EXPECT_EQ(get_balance(last_result_), 101);
+}
+
 class LimitedTransactionScenario : public TransactionScenario {
  protected:
   LimitedTransactionScenario()
