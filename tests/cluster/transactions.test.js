@@ -137,8 +137,11 @@ describe('a cluster of two shards', () => {
       );
       const { inprog } = await client.db('admin').command({ currentOp: 1, type: 'idleSession' });
       assert.deepEqual(
-        inprog.map(({ lsid, transaction }) => [lsid, transaction.numParticipants]),
-        [[session.id, 2]],
+        inprog.map(({ lsid, transaction }) => [
+          lsid.id.toString('hex'),
+          transaction.numParticipants,
+        ]),
+        [[session.id.id.toString('hex'), 2]],
       );
       await client.db('admin').command({ killSessions: [session.id] });
       await waitUntil('no transaction has locks', async () =>
