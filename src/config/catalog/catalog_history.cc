@@ -10,7 +10,11 @@ namespace {
 constexpr int max_epoch_count = 32;
 
 // Every shard logs a new version, so the marks of writes that found no collection get none.
-bool needs_version(const CatalogChange& change) {
+bool needs_version(const Catalog& catalog, const CatalogChange& change) {
+  if (change.has_cluster() && catalog.cluster.format_version() != 0 &&
+      change.cluster().is_balancer_enabled() != catalog.cluster.is_balancer_enabled()) {
+    return true;
+  }
   return !change.collections().empty() || !change.removed_collections().empty() ||
          !change.shards().empty() || !change.removed_shards().empty() ||
          !change.databases().empty() || !change.removed_databases().empty() ||
@@ -22,7 +26,7 @@ bool needs_version(const CatalogChange& change) {
 }  // namespace
 
 void add_catalog_version(const Catalog& catalog, std::uint64_t epoch_id, CatalogChange& change) {
-  if (!needs_version(change)) return;
+  if (!needs_version(catalog, change)) return;
   messages::CatalogHistory& history = *edit_cluster(catalog, change).mutable_history();
   history.set_version(history.version() + 1);
   auto& epochs = *history.mutable_epochs();

@@ -51,8 +51,11 @@ Task<Status> CommandRunner::run_command(Command command) {
   co_await wait_for_earlier_tickets(attempt.sequence);
   const MonotonicTime deadline = context_.runtime.get_deadline_after(context_.options.request_wait);
   Status status = co_await context_.log.reach_goal(deadline, [&] { return plan_step(attempt); });
+  if (is_deferral(status)) describe_wait(attempt, status.error());
+  // Also without a change: the goal may have been reached by a command that has timed out here.
+  if (status.ok() && !attempt.refusal && attempt.outcome.ok() && attempt.command.needs_witnesses)
+    status = co_await context_.verifier.wait_for_witnesses(attempt.command.added_shard, deadline);
   if (!status.ok()) {
-    if (is_deferral(status)) describe_wait(attempt, status.error());
     status.error().outcome_unknown |= attempt.has_started;
     co_return status;
   }

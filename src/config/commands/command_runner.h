@@ -29,11 +29,16 @@ class CommandRunner {
     std::string found_key;
     // If not empty, the command creates this database unless it exists. It views the request.
     std::string_view database;
+    // The shard that the command registers. It views the request.
+    std::string_view added_shard;
+    // False if the success promises no state of the catalog, or if a later step waits for shards.
+    bool needs_witnesses = true;
   };
 
   explicit CommandRunner(const Context& context) : context_(context) {}
 
-  // Returns the command's outcome, or `timeout` with a CommandStatus.
+  // Returns the command's outcome, or `timeout` with a CommandStatus. A success survives the
+  // rollback of the config members' disks, or else stops the service. See CatalogVerifier.
   Task<Status> run_command(Command command);
 
   // False if a request with `identity` cannot start a command, now or later.

@@ -361,6 +361,7 @@ Task<Result<messages::BalancerStatusReply>> CommandService::configure_balancer(
     const messages::ConfigureBalancerRequest& request) {
   CommandRunner::Command command{request.identity(), CommandKind::single_change,
                                  [&] { return plan_balancer_switch(catalog_, request); }};
+  command.needs_witnesses = request.has_is_enabled();
   CO_RETURN_IF_ERROR(co_await commands_.run_command(std::move(command)));
   messages::BalancerStatusReply reply;
   reply.set_is_enabled(catalog_.cluster.is_balancer_enabled());

@@ -4,6 +4,7 @@
 
 #include "config/commands/cluster_plans.h"
 #include "config/commands/rename_plans.h"
+#include "config/reconciliation/claim_reports.h"
 #include "config/topology/shard_registration.h"
 #include "config/topology/user_replication.h"
 #include "messages/shard_methods.h"
@@ -15,7 +16,17 @@ constexpr Duration publication_timeout = 300ms;
 
 // How many shards log a version before it has an effect on one of them. With two, any one shard may
 // be down during a verification. Fewer than three shards would all be needed for that.
-std::size_t get_version_quorum(const Catalog& catalog) { return catalog.shards.size() < 3 ? 1 : 2; }
+std::size_t get_version_quorum(std::size_t shard_count) {
+  return shard_count < 3 ? std::min<std::size_t>(shard_count, 1) : 2;
+}
+
+Error make_stalled_timeout(std::string message) {
+  messages::CommandStatus status;
+  status.set_is_stalled(true);
+  return {.code = ErrorCode::timeout,
+          .message = std::move(message),
+          .detail = status.SerializeAsString()};
+}
 
 bool proves_outdated_catalog(const Error& error) {
   messages::ClaimRefusal refusal;
@@ -89,14 +100,11 @@ Status CatalogVerifier::check_verification_progress() const {
 }
 
 Error CatalogVerifier::make_verification_timeout() const {
-  Error timeout = make_error(ErrorCode::timeout,
-                             "the config service may have lost changes, and waits for {} to "
-                             "confirm its catalog",
-                             fmt::join(list_awaited_shards(), ", "));
-  messages::CommandStatus status;
-  status.set_is_stalled(true);
-  timeout.detail = status.SerializeAsString();
-  return timeout;
+  std::vector<std::string> names = list_awaited_shards();
+  if (names.empty()) names.emplace_back("running shards");
+  return make_stalled_timeout(fmt::format(
+      "the config service may have lost changes, and waits for {} to confirm its catalog",
+      fmt::join(names, ", ")));
 }
 
 void CatalogVerifier::exclude_lost_shard(std::string_view name) {
@@ -121,9 +129,9 @@ Task<Status> CatalogVerifier::wait_for_shard(ShardId shard, bool needs_current_v
       CO_RETURN_IF_ERROR(context_.log.get_replica().check_primary());
     } else if (ShardState& state = found->second; state.version >= version) {
       if (!needs_current_version ||
-          count_shards_at(version) >= get_version_quorum(context_.catalog))
+          count_shards_at(version) >= get_version_quorum(context_.catalog.shards.size()))
         co_return Status();
-      request_second_copy(version);
+      request_copies(version, 1);
     } else if (is_lost_shard(state.last_status)) {
       co_return state.last_status;
     } else if (state.required_version < version) {
@@ -139,6 +147,34 @@ Task<Status> CatalogVerifier::wait_for_shard(ShardId shard, bool needs_current_v
   }
   if (found != shards_.end()) CO_RETURN_IF_ERROR(found->second.last_status);
   co_return make_error(ErrorCode::timeout, "shard {} has not confirmed the catalog", shard);
+}
+
+Task<Status> CatalogVerifier::wait_for_witnesses(std::string_view added_name,
+                                                 MonotonicTime deadline) {
+  const std::uint64_t version = get_catalog_version();
+  while (true) {
+    std::size_t witness_count = 0;
+    std::vector<std::string_view> awaited_names;
+    for (const auto& [id, shard] : context_.catalog.shards) {
+      if (shard.name() == added_name) continue;
+      if (has_logged_version(shard, version)) {
+        ++witness_count;
+      } else {
+        awaited_names.push_back(shard.name());
+      }
+    }
+    const std::size_t quorum = get_version_quorum(witness_count + awaited_names.size());
+    if (witness_count >= quorum) co_return Status();
+    if (context_.runtime.get_monotonic_time() >= deadline) {
+      co_return make_stalled_timeout(fmt::format(
+          "the change is stored, but is acknowledged only once {} of the shards {} has logged it",
+          quorum - witness_count, fmt::join(awaited_names, ", ")));
+    }
+    request_copies(version, quorum - witness_count);
+    co_await changed_.wait(deadline);
+    CO_RETURN_IF_ERROR(context_.log.get_replica().check_primary());
+    CO_RETURN_IF_ERROR(check_catalog());
+  }
 }
 
 Task<Status> CatalogVerifier::wait_for_revocations(MonotonicTime deadline) {
@@ -169,21 +205,26 @@ std::uint64_t CatalogVerifier::get_users_version(ShardId shard) const {
 
 std::size_t CatalogVerifier::count_shards_at(std::uint64_t version) const {
   return std::ranges::count_if(context_.catalog.shards, [&](const auto& entry) {
-    const auto state = shards_.find(entry.first);
-    // One of format 1 logs no version.
-    return entry.second.set_id() == 0 ||
-           (state != shards_.end() && state->second.version >= version);
+    return has_logged_version(entry.second, version);
   });
+}
+
+bool CatalogVerifier::has_logged_version(const messages::ShardRecord& shard,
+                                         std::uint64_t version) const {
+  const auto state = shards_.find(ShardId{shard.id()});
+  // One of format 1 logs no version.
+  return shard.set_id() == 0 || (state != shards_.end() && state->second.version >= version);
 }
 
 bool CatalogVerifier::awaits_second_shard(ShardId shard) const {
   const auto state = shards_.find(shard);
   return state != shards_.end() && state->second.version >= get_catalog_version() &&
-         count_shards_at(get_catalog_version()) < get_version_quorum(context_.catalog);
+         count_shards_at(get_catalog_version()) <
+             get_version_quorum(context_.catalog.shards.size());
 }
 
 // The other shards log `version` within catalog_version_interval anyway.
-void CatalogVerifier::request_second_copy(std::uint64_t version) {
+void CatalogVerifier::request_copies(std::uint64_t version, std::size_t copy_count) {
   for (auto& [id, state] : shards_) {
     if (state.version >= version || !state.last_status.ok() ||
         !context_.catalog.shards.contains(id)) {
@@ -193,7 +234,7 @@ void CatalogVerifier::request_second_copy(std::uint64_t version) {
       state.required_version = version;
       changed_.notify_all();
     }
-    return;
+    if (--copy_count == 0) return;
   }
 }
 
@@ -222,6 +263,7 @@ Task<> CatalogVerifier::run_verification() {
   const Options& options = context_.options;
   const auto has_confirmed = [](const auto& entry) { return entry.second.version.has_value(); };
   std::optional<MonotonicTime> first_confirmation_time;
+  co_await check_unregistered_shards();
   while (true) {
     const std::size_t awaited_count = list_awaited_shards().size();
     if (is_refuted_) co_return;
@@ -239,7 +281,8 @@ Task<> CatalogVerifier::run_verification() {
       changed_.notify_all();
     }
     // Then one of the shards that have confirmed would have logged any later version.
-    if (has_timed_out_ && count_shards_at(0) + get_version_quorum(catalog) > catalog.shards.size())
+    if (has_timed_out_ &&
+        count_shards_at(0) + get_version_quorum(catalog.shards.size()) > catalog.shards.size())
       break;
     co_await changed_.wait(deadline);
   }
@@ -251,6 +294,20 @@ Task<> CatalogVerifier::run_verification() {
         .set_verified_term(to_underlying(context_.log.get_replica().get_last_position().term));
     return change;
   });
+}
+
+// A catalog from before the first addShard has no shard to ask.
+Task<> CatalogVerifier::check_unregistered_shards() {
+  const ClusterRecord& cluster = context_.catalog.cluster;
+  if (!context_.catalog.shards.empty() || cluster.verified_term() == 0 || cluster.lacks_cluster())
+    co_return;
+  co_await context_.claim_reports.wait_for_reports();
+  const std::optional<std::string> name = context_.claim_reports.find_claimed_shard();
+  if (!name || !context_.catalog.shards.empty()) co_return;
+  co_await record_outdated_catalog(
+      fmt::format("it lists no shard, but {} owns ranges of this config service; put the current "
+                  "data directories back, or run 'waybill cluster recover-config'",
+                  *name));
 }
 
 Task<> CatalogVerifier::run_shard_updates(ShardId shard) {

@@ -13,8 +13,9 @@ namespace waybill::config {
 //
 // Every shard logs the catalog's latest version, and refuses a history that lacks it. In each term,
 // a shard gets no other request until it has accepted the history. A version has no effect on a
-// shard until a quorum has logged it. After an election that may have lost entries, clients wait
-// until the shards that have accepted the history intersect every such quorum.
+// shard, and is not acknowledged, until a quorum has logged it. After an election that may have
+// lost entries, clients wait until the shards that have accepted the history intersect every such
+// quorum.
 class CatalogVerifier {
  public:
   explicit CatalogVerifier(const Context& context);
@@ -39,6 +40,11 @@ class CatalogVerifier {
   // Suspends until `shard` has accepted the history in this term and, with `needs_current_version`,
   // it and a quorum have logged the version at the time of the call.
   Task<Status> wait_for_shard(ShardId shard, bool needs_current_version);
+
+  // Suspends until a quorum has logged the version at the time of the call. The shard `added_name`
+  // does not count, because a catalog that lacks the version would not ask it. Fails with a timeout
+  // that names the other shards.
+  Task<Status> wait_for_witnesses(std::string_view added_name, MonotonicTime deadline);
 
   // Suspends until every shard has logged the revocations so far. Fails with a timeout that names
   // the others.
@@ -68,6 +74,7 @@ class CatalogVerifier {
 
   Task<> run_dispatch();
   Task<> run_verification();
+  Task<> check_unregistered_shards();
   Task<> run_shard_updates(ShardId shard);
   Task<Status> send_version(ShardId shard, ShardState& state);
   Task<> record_outdated_catalog(std::string cause);
@@ -75,7 +82,9 @@ class CatalogVerifier {
   std::size_t count_shards_at(std::uint64_t version) const;
   // Zero unless the registered replica set of `shard` has logged the users in this term.
   std::uint64_t get_users_version(ShardId shard) const;
-  void request_second_copy(std::uint64_t version);
+  bool has_logged_version(const messages::ShardRecord& shard, std::uint64_t version) const;
+  // Makes `copy_count` more shards log `version` without a delay.
+  void request_copies(std::uint64_t version, std::size_t copy_count);
   Error make_verification_timeout() const;
   std::vector<std::string> list_awaited_shards() const;
   std::uint64_t get_catalog_version() const;

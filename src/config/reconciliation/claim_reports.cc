@@ -30,15 +30,21 @@ std::vector<messages::ReportClaimRequest> ClaimReports::list_foreign_claims() co
   return claims;
 }
 
+std::optional<std::string> ClaimReports::find_claimed_shard() const {
+  for (const auto& [name, report] : reports_) {
+    if (!is_foreign(report.request)) return report.request.shard_name();
+  }
+  return std::nullopt;
+}
+
 Task<Result<messages::ConfigAcknowledgement>> ClaimReports::record_claim(
     const messages::ReportClaimRequest& request) {
   const MonotonicTime now = context_.runtime.get_monotonic_time();
-  std::erase_if(reports_, [now](const auto& entry) { return entry.second.expiry_time <= now; });
-  if (is_foreign(request)) {
-    reports_[request.member_name()] = {request, now + report_lifetime};
-  } else {
-    reports_.erase(request.member_name());
+  if (now >= cleanup_time_) {
+    std::erase_if(reports_, [now](const auto& entry) { return entry.second.expiry_time <= now; });
+    cleanup_time_ = now + report_lifetime;
   }
+  reports_[request.member_name()] = {request, now + report_lifetime};
   co_await sleep_for(context_.runtime, messages::config_methods::claim_report_interval);
   co_return messages::ConfigAcknowledgement();
 }

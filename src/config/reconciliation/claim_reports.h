@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -9,7 +10,7 @@
 
 namespace waybill::config {
 
-// Collects each messages.ReportClaimRequest that names another config service.
+// Collects the last messages.ReportClaimRequest of each running shard member.
 class ClaimReports {
  public:
   ClaimReports(const Context& context, rpc::Server& server);
@@ -18,6 +19,8 @@ class ClaimReports {
   Task<> wait_for_reports() const;
   // Returns the running shard members that own ranges of another config service.
   std::vector<messages::ReportClaimRequest> list_foreign_claims() const;
+  // Returns the name of a running shard that owns ranges of this config service.
+  std::optional<std::string> find_claimed_shard() const;
 
  private:
   struct Report {
@@ -31,6 +34,7 @@ class ClaimReports {
 
   const Context& context_;
   MonotonicTime start_time_;
+  MonotonicTime cleanup_time_;
   // By member name.
   std::map<std::string, Report> reports_;
 };

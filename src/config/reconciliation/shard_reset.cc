@@ -176,8 +176,10 @@ Task<Result<ShardRecord>> reset_shard(const Context& context, CommandRunner& com
     edit_cluster(catalog, change);
     return change;
   };
-  CO_RETURN_IF_ERROR(
-      co_await commands.run_command({request.identity(), CommandKind::single_change, planner}));
+  CommandRunner::Command command{request.identity(), CommandKind::single_change, planner};
+  // Every other shard may be lost too.
+  command.needs_witnesses = false;
+  CO_RETURN_IF_ERROR(co_await commands.run_command(std::move(command)));
   messages::ClaimShardRequest claim = make_claim_request(context);
   attach_users(context, 0, claim);
   CO_ASSIGN_OR_RETURN(const ReplicaSet replica_set,

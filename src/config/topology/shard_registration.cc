@@ -87,6 +87,7 @@ Task<Result<messages::ShardRecord>> answer_without_claim(const Context& context,
   };
   messages::ShardRecord shard;
   CommandRunner::Command command{request.identity(), CommandKind::single_change, planner, &shard};
+  command.added_shard = request.name();
   CO_RETURN_IF_ERROR(co_await commands.run_command(std::move(command)));
   co_return shard;
 }
@@ -142,6 +143,7 @@ Task<Result<messages::ShardRecord>> register_shard(const Context& context, Comma
   messages::ShardRecord shard;
   const auto planner = [&] { return plan_addition(catalog, request, replica_set, shard); };
   CommandRunner::Command command{request.identity(), CommandKind::single_change, planner, &shard};
+  command.added_shard = request.name();
   CO_RETURN_IF_ERROR(co_await commands.run_command(std::move(command)));
   co_return shard;
 }

@@ -59,6 +59,39 @@ TEST_F(ConfigRollbackScenario, OldCatalogServesNothingAndRemovesNoShard) {
   EXPECT_EQ(count_documents(run_task(scan_collection(connect_client(1)))), key_count);
 }
 
+TEST_F(ConfigRollbackScenario, ChangeIsNotAcknowledgedUntilTwoShardsHaveLoggedIt) {
+  const Disks old_disks = reboot_config();
+  ASSERT_TRUE(list_collections().ok());
+  recorder_.add_lost_set("config", SetLoss::emptied);
+  std::vector<MessageRule*> claims;
+  for (const char* shard : {"shard0", "shard2"}) {
+    for (const Process* member : cluster_.get_members(shard)) {
+      claims.push_back(&intercept_requests(shard_methods::claim_shard.id, MessageAction::drop, "",
+                                           member->get_name()));
+    }
+  }
+  messages::ConfigureBalancerRequest request;
+  const auto configure_balancer = [&] {
+    return run_task(run_catalog_command(config_methods::configure_balancer, request));
+  };
+  EXPECT_TRUE(configure_balancer().ok());
+  request.set_is_enabled(true);
+  // The second command finds nothing to change.
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    const auto reply = configure_balancer();
+    ASSERT_FALSE(reply.ok());
+    EXPECT_THAT(reply.error().message, HasSubstr("shards shard0, shard2 has logged it"));
+  }
+  for (MessageRule* rule : claims) rule->release();
+  request.set_is_enabled(false);
+  ASSERT_TRUE(configure_balancer().ok());
+
+  const Disks current_disks = reboot_config(old_disks);
+  world_.run_for(3s);
+  EXPECT_THAT(list_collections().error().message, HasSubstr("catalog is outdated"));
+  reboot_config(current_disks);
+}
+
 TEST_F(ConfigRollbackScenario, ShardRefusesAHigherVersionOfAnotherHistory) {
   messages::ClaimShardRequest claim;
   claim.set_config_set_id(wait_for_primary("config").get_status().replica_set().id());

@@ -1,0 +1,106 @@
+"""The config members return on older copies of their disks, after a change that no shard has logged.
+
+While the shard is stopped, a user is created, a range is split and the balancer is stopped. With
+--first-shard, the copies are instead from before the first addShard.
+Expected: a change that was acknowledged is present, or the config service refuses to answer.
+Got: the three changes were acknowledged and are gone; the collections of the first shard are empty.
+--control reboots the config members on their current disks.
+"""
+
+import sys
+
+from deployment import Deployment
+from harness import IS_CONTROL, run_case, wait_until
+from pymongo.errors import OperationFailure
+from recovery_support import (
+    EXCEEDED_TIME_LIMIT,
+    call_or_none,
+    reboot_set,
+    restart_router,
+    restore_data,
+    save_data,
+    start_unregistered_shard,
+)
+
+
+def read_catalog(read):
+    """Returns the result of `read`, or None once the service reports its catalog as outdated."""
+
+    def try_read():
+        try:
+            return [read()]
+        except OperationFailure as error:
+            return [None] if "catalog is outdated" in str(error) else None
+
+    return wait_until(try_read, "an answer of the config service")[0]
+
+
+def roll_back_config(deployment):
+    reboot_set(deployment, "config", (lambda member: None) if IS_CONTROL else restore_data)
+
+
+def lose_first_shard():
+    with Deployment(0, 1, request_timeout_ms=2000) as deployment:
+        reboot_set(deployment, "config", save_data)
+        deployment.wait_for_members("config")
+        client = deployment.connect()
+        shard = start_unregistered_shard(deployment, "shard0")
+        wait_until(
+            lambda: call_or_none("addShard", lambda: client.admin.command("addShard", shard)),
+            "addShard",
+        )
+        wait_until(
+            lambda: call_or_none("insert", lambda: client.test.parcels.insert_one({})), "an insert"
+        )
+        roll_back_config(deployment)
+        client = restart_router(deployment)
+        if read_catalog(client.test.list_collection_names) == []:
+            return "test.parcels has vanished"
+        return None
+
+
+def lose_changes():
+    with Deployment(1, 1, request_timeout_ms=2000) as deployment:
+        client = deployment.connect()
+        admin = client.admin
+        wait_until(
+            lambda: call_or_none(
+                "shardCollection",
+                lambda: admin.command("shardCollection", "test.parcels", key={"_id": 1}),
+            ),
+            "shardCollection",
+        )
+        reboot_set(deployment, "config", save_data)
+        wait_until(lambda: call_or_none("list", client.test.list_collection_names), "the catalog")
+        for member in deployment.sets["shard0"]:
+            member.stop()
+        changes = [
+            (
+                {"createUser": "clerk", "pwd": "secret", "roles": []},
+                lambda: bool(admin.command("usersInfo", "clerk")["users"]),
+            ),
+            (
+                {"split": "test.parcels", "middle": {"_id": 5}},
+                lambda: client.config.chunks.count_documents({}) == 2,
+            ),
+            ({"balancerStop": 1}, lambda: admin.command("balancerStatus")["mode"] == "off"),
+        ]
+        acknowledged_changes = []
+        for command, is_present in changes:
+            try:
+                admin.command(command)
+                acknowledged_changes.append((command, is_present))
+            except OperationFailure as error:
+                print(f"{command}: {error}")
+                assert error.code == EXCEEDED_TIME_LIMIT, error
+        roll_back_config(deployment)
+        for member in deployment.sets["shard0"]:
+            member.start()
+        return "; ".join(
+            f"{next(iter(command))} was acknowledged and is lost"
+            for command, is_present in acknowledged_changes
+            if read_catalog(is_present) is False
+        )
+
+
+run_case(lose_first_shard if "--first-shard" in sys.argv else lose_changes)
