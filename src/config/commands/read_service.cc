@@ -243,7 +243,8 @@ Task<Result<messages::ChangesReply>> ReadService::read_changes(
 
 Task<Status> ReadService::wait_until_verified(bool is_for_users) {
   // Such a catalog refuses reads of collections anyway, and the root user must be able to log in.
-  if (context_.catalog.shards.empty()) co_return Status();
+  if (context_.catalog.shards.empty() && (is_for_users || context_.catalog.cluster.lacks_cluster()))
+    co_return Status();
   co_return co_await context_.verifier.wait_until_verified(
       context_.runtime.get_deadline_after(context_.options.request_wait), is_for_users);
 }

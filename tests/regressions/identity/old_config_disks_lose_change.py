@@ -1,9 +1,9 @@
-"""The config members return on older copies of their disks, after a change that no shard has logged.
+"""The config members return on older copies of their disks, which no shard they list can refute.
 
 While the shard is stopped, a user is created, a range is split and the balancer is stopped. With
 --first-shard, the copies are instead from before the first addShard.
 Expected: a change that was acknowledged is present, or the config service refuses to answer.
-Got: the three changes were acknowledged and are gone; the collections of the first shard are empty.
+Got: each of the changes was acknowledged and is gone.
 --control reboots the config members on their current disks.
 """
 
@@ -30,6 +30,7 @@ def read_catalog(read):
         try:
             return [read()]
         except OperationFailure as error:
+            print(error)
             return [None] if "catalog is outdated" in str(error) else None
 
     return wait_until(try_read, "an answer of the config service")[0]
@@ -54,8 +55,8 @@ def lose_first_shard():
         )
         roll_back_config(deployment)
         client = restart_router(deployment)
-        if read_catalog(client.test.list_collection_names) == []:
-            return "test.parcels has vanished"
+        if read_catalog(lambda: client.admin.command("listShards")["shards"]) == []:
+            return "addShard was acknowledged and is lost"
         return None
 
 
@@ -96,6 +97,8 @@ def lose_changes():
         roll_back_config(deployment)
         for member in deployment.sets["shard0"]:
             member.start()
+        # The router has cached the user and the ranges.
+        restart_router(deployment)
         return "; ".join(
             f"{next(iter(command))} was acknowledged and is lost"
             for command, is_present in acknowledged_changes
