@@ -54,6 +54,16 @@ The window is 2 s while the config service has a primary that reaches the shard.
 
 ## The config service's own disks
 
-Its witnesses are its third member and the shards, which log the catalog's version within 100 ms and refute a catalog that lacks it. A change that no shard has logged can still vanish while the router that acknowledged it
-runs, so that case is decidable and is not decided. Such a change has had no effect on a shard. Closing it needs a commit position in the replies to catalog commands, and would make every rollback of the config service wait for
-`accept-loss` before the shards can refute it. It is not built.
+Its witnesses are the shards, which log the catalog's version and refute a catalog that lacks it. They did so within 100 ms, but after the acknowledgement. With the only shard stopped, a new user, a split and
+`balancerStop` were acknowledged, and all three were gone after the config members had returned on old disks.
+
+| Option | Outcome |
+|---|---|
+| Ask the routers, as for a shard | Needs a commit position in every reply, and covers nothing once that router has restarted. |
+| **Acknowledge a command only once the shards have logged its version** | Chosen. The quorum is the one that a change already needed before it had an effect on a shard, so no new state exists, and the witness survives a power cut. |
+
+It costs one entry on one or two shards before the reply, and a catalog command now fails with code 262 while no shard answers, or only one of three or more. The change is stored all the same. A command that finds
+nothing to change waits too, because it may be the repeat of one that failed in this way. The balancer's switch, which had no version, now has one.
+
+A new shard is no witness of its own addition, since the old catalog would not ask it. For the first shard that leaves none, so a catalog without shards listens for 2 s to the reports that the owners of ranges
+send anyway. Only a cluster that has never had a collection can still forget a user or its first `addShard`.

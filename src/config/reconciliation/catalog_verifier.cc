@@ -299,7 +299,7 @@ Task<> CatalogVerifier::run_verification() {
 // A catalog from before the first addShard has no shard to ask.
 Task<> CatalogVerifier::check_unregistered_shards() {
   const ClusterRecord& cluster = context_.catalog.cluster;
-  if (!context_.catalog.shards.empty() || cluster.verified_term() == 0 || cluster.lacks_cluster())
+  if (!context_.catalog.shards.empty() || cluster.format_version() == 0 || cluster.lacks_cluster())
     co_return;
   co_await context_.claim_reports.wait_for_reports();
   const std::optional<std::string> name = context_.claim_reports.find_claimed_shard();

@@ -96,6 +96,11 @@ Task<Result<HybridTime>> SnapshotOpener::open_shards(std::vector<ShardId> shards
   for (const auto& [shard, number] : numbers) {
     const Exchange& exchange = exchanges_.at(shard);
     while (exchange.answered_number < number) {
+      // The caller's routing table is stale, and its retry refreshes it.
+      if (!shards_.find_shard(shard)->is_listed) {
+        co_return make_error(ErrorCode::unavailable, "shard {} has been removed",
+                             shards_.get_shard_name(shard));
+      }
       if (!exchange.is_running) request_exchange(shard);
       if (co_await answered_.wait(deadline)) continue;
       co_return make_error(ErrorCode::timeout, "shard {} did not open a snapshot by the deadline",
