@@ -264,6 +264,32 @@ TEST_F(RepairTest, StoreThatDoesNotOpenIsMergedFromDamagedPeers) {
   EXPECT_TRUE(set_.check_commands().ok());
 }
 
+TEST(ValueFileRepairTest, MembersThatStartWithDifferentLostFilesRepairOneAnother) {
+  TestSet set(make_small_log_options(), 1, {.min_file_value_bytes = 500, .max_value_file_bytes = 1});
+  set.write_commands(100, 1000);
+  set.wait_until_converged();
+  set.get_world().run_for(1s);
+  const std::string directory = "/data/store/engine-1";
+  std::size_t file_index = 0;
+  for (const char* name : member_names) {
+    set.kill_member(name);
+    auto files = set.get_disk(name).capture_image(directory);
+    const auto file = std::next(files.begin(), std::ptrdiff_t(file_index += 5));
+    ASSERT_TRUE(file->first.ends_with(".values")) << file->first;
+    if (file_index == 5) {
+      files.erase(file);
+    } else {
+      file->second->resize(10);
+    }
+    set.get_disk(name).restore_image(directory, files);
+  }
+  for (const char* name : member_names) set.start_member(name);
+  set.get_world().run_for(1min);
+  ASSERT_EQ(set.get_world().get_probe_count("store_repaired"), 3);
+  set.write_commands(1);
+  EXPECT_TRUE(set.check_commands().ok());
+}
+
 TEST_F(RepairTest, FilesOfAnAbandonedCopyAreRemoved) {
   FileSystem& file_system = set_.get_member(follower_).get_runtime().get_file_system();
   const std::string staging = set_.get_member(follower_).get_store().get_staging_directory();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string_view>
 
 #include "base/bytes.h"
 #include "base/time.h"
@@ -32,6 +33,9 @@ struct Options {
   std::uint32_t value_chunk_bytes = 512 * kibibyte;
   // A value or a chunk of at least this size is stored in a value file. At least 1.
   std::uint64_t min_file_value_bytes = kibibyte;
+  // The first bytes of the keys, beside replication's, that a member reads before it joins its set.
+  // Their values stay out of the value files, so that a damaged one does not prevent the start.
+  std::string_view startup_key_tags;
   // See ValueFileOptions.
   std::uint32_t max_value_file_bytes = 64 * mebibyte;
   // The LoadBudget is a sixteenth of cache_bytes, and at least this: two of the largest documents.

@@ -184,6 +184,7 @@ Status DataDirectory::open_staged_checkpoint(const AppliedPosition& position) {
   RETURN_IF_ERROR(file_system_.rename_path(get_staging_path(), path));
   RETURN_IF_ERROR(file_system_.sync_directory(path_));
   ASSIGN_OR_RETURN(const OpenedEngine opened, open_engine(path));
+  RETURN_IF_ERROR(opened.engine->take_background_damage());
   ASSIGN_OR_RETURN(const Value metadata,
                    opened.snapshot->get({}, ReadMode::blocking, CachePolicy::bypass));
   if (!metadata) return make_error(ErrorCode::corruption, "checkpoint {} has no metadata", path);

@@ -20,9 +20,12 @@ void BackgroundErrorListener::OnBackgroundError(rocksdb::BackgroundErrorReason r
   if (reason == rocksdb::BackgroundErrorReason::kManifestWrite) handle_manifest_error(*status);
   if (reason != rocksdb::BackgroundErrorReason::kCompaction) return;
   Status error = convert_status(std::exchange(*status, rocksdb::Status::OK()));
-  if (error.ok() || error.error().code != ErrorCode::corruption) return;
+  if (!error.ok() && error.error().code == ErrorCode::corruption) record_damage(std::move(error));
+}
+
+void BackgroundErrorListener::record_damage(Status damage) {
   const std::scoped_lock lock(mutex_);
-  damage_ = std::move(error);
+  damage_ = std::move(damage);
 }
 
 void BackgroundErrorListener::handle_manifest_error(rocksdb::Status& status) {

@@ -25,6 +25,7 @@ class BackgroundErrorListener final : public rocksdb::EventListener {
 
   // Returns the last damage that a compaction has found since the previous call.
   Status take_damage();
+  void record_damage(Status damage);
   // True if the last compaction that ended has failed.
   bool is_compaction_failing() const { return is_compaction_failing_; }
   // Fails with io_error once it is unknown whether the MANIFEST holds a record. Only reopening the

@@ -10,7 +10,9 @@ class BlockReadMonitor final : public rocksdb::Statistics {
   BlockReadMonitor() { set_stats_level(rocksdb::kExceptHistogramOrTimers); }
 
   void recordTick(std::uint32_t ticker, std::uint64_t count) override {
-    if (ticker == rocksdb::BLOCK_CACHE_MISS) failed_block_read_count += std::int64_t(count);
+    if (ticker == rocksdb::BLOCK_CACHE_MISS || ticker == rocksdb::NO_FILE_ERRORS) {
+      failed_block_read_count += std::int64_t(count);
+    }
     if (ticker == rocksdb::BLOCK_CACHE_ADD) failed_block_read_count -= std::int64_t(count);
   }
 

@@ -319,9 +319,7 @@ class RocksDbEngine final : public Engine {
       return resources.check_earlier_state(RocksDbSnapshot(database, policy_, read_bytes_));
     };
     RETURN_IF_ERROR(truncate_torn_manifest_end(options, directory, check_earlier_state));
-    rocksdb::DB* database = nullptr;
-    RETURN_IF_ERROR(convert_status(rocksdb::DB::Open(options, directory, &database)));
-    database_.reset(database);
+    RETURN_IF_ERROR(open_database(options, directory));
     RETURN_IF_ERROR(verify_key_ranges(*database_));
     reclaimer_.emplace(*database_, policy_.is_reclaiming);
     page_cache_bytes_ = resources.page_cache_bytes;
@@ -418,6 +416,21 @@ class RocksDbEngine final : public Engine {
   }
 
  private:
+  // A table file that does not open fails only the reads of its key range, each of which tries it
+  // again. The other keys stay readable for a merge with the peers' states.
+  Status open_database(rocksdb::Options options, const std::string& directory) {
+    rocksdb::DB* database = nullptr;
+    Status opened = convert_status(rocksdb::DB::Open(options, directory, &database));
+    if (!opened.ok() && opened.error().code == ErrorCode::corruption) {
+      options.paranoid_checks = false;
+      if (!check_manifest_is_current(options, directory).ok()) return opened;
+      error_listener_->record_damage(std::move(opened));
+      opened = convert_status(rocksdb::DB::Open(options, directory, &database));
+    }
+    database_.reset(database);
+    return opened;
+  }
+
   // Without a snapshot, RocksDB 7.8 may give the file an old sequence number, and a compaction then
   // keeps the overwritten values. Or it gives 0, and a compaction drops the file's keys. See
   // journal/rocksdb_version.md.

@@ -1,4 +1,5 @@
 #include <filesystem>
+#include <deque>
 #include <random>
 #include <thread>
 
@@ -342,6 +343,89 @@ TEST_F(RocksDbStoreTest, AScanUnderARangeTombstoneReportsACorruptBlock) {
     }
   }
   EXPECT_GT(failure_count, 0);
+}
+
+// Has the keys from 10,000 to 19,999 in several table files of the last level, and one file above.
+class UnopenableTableTest : public RocksDbStoreTest {
+ protected:
+  std::unique_ptr<Engine> open_engine() { return *factory_.open_engine(directory_, {mebibyte}); }
+
+  // Returns the path of a file in the middle of the keys.
+  std::string create_tables() {
+    const auto engine = open_engine();
+    const std::string value(100, 'x');
+    for (int first = 10'000; first < 20'000; first += 2000) {
+      std::deque<std::string> keys;
+      EngineBatch batch;
+      for (int number = first; number < first + 2000; ++number) {
+        batch.entries.push_back({keys.emplace_back(std::to_string(number)), value});
+      }
+      EXPECT_TRUE(engine->write(batch).ok());
+    }
+    std::vector<std::string> names = *get_file_system().list_directory(directory_);
+    std::erase_if(names, [](const std::string& name) { return !name.ends_with(".sst"); });
+    // A scan seeks past this range, into the file of the keys from 14,000 to 15,999.
+    EXPECT_TRUE(engine->write({.removed_ranges = {{"13000", "14500"}}}).ok());
+    return directory_ + "/" + names.at(2);
+  }
+
+  static Result<int> count_keys(Engine& engine, const KeyRange& range) {
+    int key_count = 0;
+    RETURN_IF_ERROR(engine.create_snapshot()->visit_range(
+        range, Direction::ascending, ReadMode::blocking,
+        [&](auto /*key*/, auto /*value*/) { return ++key_count > 0; }));
+    return key_count;
+  }
+
+  const EngineFactory factory_ = make_rocksdb_engine_factory("disable_auto_compactions=true");
+};
+
+TEST_F(UnopenableTableTest, ItIsDamageThatFailsOnlyItsOwnRange) {
+  const std::string path = create_tables();
+  const std::string content = *read_file(get_file_system(), path);
+  for (const bool is_missing : {false, true}) {
+    ASSERT_TRUE(is_missing ? get_file_system().remove_path(path).ok()
+                           : replace_file(get_file_system(), path, content.substr(0, 999)).ok());
+    const auto engine = open_engine();
+    EXPECT_EQ(engine->take_background_damage().error().code, ErrorCode::corruption);
+    engine->run_maintenance(/*is_disk_full=*/false);
+    EXPECT_EQ(*count_keys(*engine, {"10000", "12500"}), 2500);
+    EXPECT_EQ(*count_keys(*engine, {"16000", "20000"}), 4000);
+    for (const char* begin : {"10000", "13500", "15000"}) {
+      const Result<int> key_count = count_keys(*engine, {begin, "20000"});
+      ASSERT_FALSE(key_count.ok()) << *key_count << " keys from " << begin;
+      EXPECT_EQ(key_count.error().code, ErrorCode::corruption);
+    }
+    EXPECT_EQ(
+        engine->create_snapshot()->get("15000", ReadMode::blocking, CachePolicy::keep).error().code,
+        ErrorCode::corruption);
+    EXPECT_TRUE(engine->write({.entries = {{"30000", "x"}}}).ok());
+
+    // The cause was temporary.
+    ASSERT_TRUE(replace_file(get_file_system(), path, content).ok());
+    EXPECT_EQ(*count_keys(*engine, {"10000", "20000"}), 8500);
+  }
+}
+
+TEST_F(UnopenableTableTest, TheEngineDoesNotOpenIfItsManifestMayLackRecords) {
+  const std::string path = create_tables();
+  const std::string unlisted_path = directory_ + "/000999.sst";
+  ASSERT_TRUE(get_file_system().rename_path(path, unlisted_path).ok());
+  EXPECT_EQ(factory_.open_engine(directory_, {mebibyte}).error().code, ErrorCode::corruption);
+  EXPECT_TRUE(*get_file_system().path_exists(unlisted_path));
+}
+
+TEST_F(RocksDbStoreTest, ACopyThatLacksAFileIsRefused) {
+  const auto source = open_store("source");
+  put_value(*source, "key", std::string(2000, 'x'));
+  Checkpoint checkpoint = *runtime_.run_task(source->create_checkpoint());
+  ASSERT_EQ(std::erase_if(checkpoint.files,
+                          [](const EngineFile& file) { return file.name.ends_with(".values"); }),
+            1);
+  const auto target = open_store("target");
+  stage_checkpoint(get_file_system(), checkpoint, *target);
+  EXPECT_EQ(runtime_.run_task(target->install_checkpoint(checkpoint.position)).error().code,
+            ErrorCode::corruption);
 }
 
 TEST_F(RocksDbStoreTest, KeepsItsFilesIfOneIsTruncatedOrMissing) {

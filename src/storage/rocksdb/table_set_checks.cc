@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <bit>
 #include <boost/crc.hpp>
+#include <set>
 
 #include "base/bytes.h"
 #include "runtime/real/posix.h"
@@ -167,20 +168,26 @@ class PrefixFileSystem final : public rocksdb::FileSystemWrapper {
   std::size_t size_;
 };
 
-// Calls `check_state` with the state that the first `size` bytes of the MANIFEST describe. Fails if
-// they name a missing file. Changes no file.
-Status check_manifest_prefix(const rocksdb::Options& engine_options, const std::string& directory,
-                             const std::string& manifest_path, std::size_t size,
-                             const std::function<Status(rocksdb::DB&)>& check_state) {
+// Opens the database without changing a file, and passes it to `check_state`.
+Status inspect_database(const rocksdb::Options& engine_options, const std::string& directory,
+                        const std::function<Status(rocksdb::DB&)>& check_state) {
   rocksdb::Options options = make_uncached_options(engine_options);
   options.sst_file_manager = nullptr;
   options.listeners.clear();
-  const auto environment = rocksdb::NewCompositeEnv(
-      std::make_shared<PrefixFileSystem>(options.env->GetFileSystem(), manifest_path, size));
-  options.env = environment.get();
   rocksdb::DB* opened = nullptr;
   RETURN_IF_ERROR(convert_status(rocksdb::DB::OpenForReadOnly(options, directory, &opened)));
   return check_state(*std::unique_ptr<rocksdb::DB>(opened));
+}
+
+// Calls `check_state` with the state that the first `size` bytes of the MANIFEST describe. Fails if
+// they name a missing file. Changes no file.
+Status check_manifest_prefix(rocksdb::Options options, const std::string& directory,
+                             const std::string& manifest_path, std::size_t size,
+                             const std::function<Status(rocksdb::DB&)>& check_state) {
+  const auto environment = rocksdb::NewCompositeEnv(
+      std::make_shared<PrefixFileSystem>(options.env->GetFileSystem(), manifest_path, size));
+  options.env = environment.get();
+  return inspect_database(options, directory, check_state);
 }
 
 bool has_key_outside_range(const rocksdb::Options& options, const std::string& path,
@@ -231,18 +238,42 @@ Status truncate_torn_manifest_end(const rocksdb::Options& engine_options,
   return {};
 }
 
+Status check_manifest_is_current(const rocksdb::Options& engine_options,
+                                 const std::string& directory) {
+  std::vector<std::string> names;
+  RETURN_IF_ERROR(convert_status(engine_options.env->GetChildren(directory, &names)));
+  std::set<std::string> unlisted_names;
+  for (const std::string& name : names) {
+    if (name.ends_with(".sst")) unlisted_names.insert(name);
+  }
+  const auto compare_names = [&](rocksdb::DB& database) -> Status {
+    std::vector<rocksdb::LiveFileMetaData> files;
+    database.GetLiveFilesMetaData(&files);
+    std::string missing_name;
+    for (const rocksdb::LiveFileMetaData& file : files) {
+      if (unlisted_names.erase(file.relative_filename) == 0) missing_name = file.relative_filename;
+    }
+    if (missing_name.empty() || unlisted_names.empty()) return {};
+    return make_error(ErrorCode::corruption, "{} lacks {}, and its MANIFEST does not name {}",
+                      directory, missing_name, *unlisted_names.begin());
+  };
+  return inspect_database(engine_options, directory, compare_names);
+}
+
 Status verify_key_ranges(rocksdb::DB& database) {
   std::vector<rocksdb::LiveFileMetaData> files;
   database.GetLiveFilesMetaData(&files);
   rocksdb::TablePropertiesCollection tables;
-  RETURN_IF_ERROR(convert_status(database.GetPropertiesOfAllTables(&tables)));
+  const bool has_properties = database.GetPropertiesOfAllTables(&tables).ok();
   const rocksdb::Options options = make_uncached_options(database.GetOptions());
   for (const rocksdb::LiveFileMetaData& file : files) {
     const std::string path = fmt::format("{}/{}", file.directory, file.relative_filename);
     const auto table = tables.find(path);
-    if (table != tables.end() &&
-        table->second->user_collected_properties.contains(ingested_file_property) &&
-        has_key_outside_range(options, path, file)) {
+    const bool may_be_ingested =
+        !has_properties ||
+        (table != tables.end() &&
+         table->second->user_collected_properties.contains(ingested_file_property));
+    if (may_be_ingested && has_key_outside_range(options, path, file)) {
       return make_error(ErrorCode::corruption, "{} has keys outside its recorded range", path);
     }
   }

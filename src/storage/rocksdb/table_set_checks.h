@@ -24,6 +24,11 @@ Status truncate_torn_manifest_end(const rocksdb::Options& engine_options,
                                   const std::string& directory,
                                   const std::function<Status(rocksdb::DB&)>& check_state);
 
+// Fails if the MANIFEST names a missing table file while the directory has one that it does not
+// name. The MANIFEST may then lack its last records, and opening would delete their files.
+Status check_manifest_is_current(const rocksdb::Options& engine_options,
+                                 const std::string& directory);
+
 // Verifies that each ingested file's keys lie within its recorded range. Commit 69cc460 recorded a
 // wrong range after a failed read. A file that cannot be read passes: reads report that.
 Status verify_key_ranges(rocksdb::DB& database);

@@ -47,6 +47,7 @@ std::uint64_t get_scan_cache_bytes(const Options& options) { return options.cach
 ValueFileOptions make_value_file_options(Runtime& runtime, const Options& options) {
   return {
       .min_value_bytes = options.min_file_value_bytes,
+      .startup_key_tags = options.startup_key_tags,
       .max_file_bytes = options.max_value_file_bytes,
       .relocation_memory_bytes = std::clamp(options.cache_bytes / 16, 4 * mebibyte, 128 * mebibyte),
       .random_seed = runtime.generate_random()};

@@ -1,5 +1,6 @@
 #include "storage/values/catalog.h"
 
+#include <algorithm>
 #include <ranges>
 
 namespace waybill::storage {
@@ -31,7 +32,7 @@ std::string encode_file_entry(const ValueFile& file) {
   append_little_endian(bytes, file.file_bytes);
   append_little_endian(bytes, file.record_count);
   append_little_endian(bytes, file.index_bytes);
-  append_little_endian(bytes, file.dictionary ? file.dictionary->number : FileNumber{0});
+  append_little_endian(bytes, file.get_dictionary() ? file.get_dictionary()->number : FileNumber{0});
   append_little_endian(bytes, file.tier);
   return bytes;
 }
@@ -46,7 +47,8 @@ std::string encode_header(const Catalog& catalog) {
 Dictionaries collect_dictionaries(const Catalog& catalog) {
   Dictionaries dictionaries;
   for (const auto& file : catalog.files | std::views::values) {
-    if (file->dictionary) dictionaries.try_emplace(file->dictionary->number, file->dictionary);
+    const std::shared_ptr<const Dictionary>& dictionary = file->get_dictionary();
+    if (dictionary) dictionaries.try_emplace(dictionary->number, dictionary);
   }
   return dictionaries;
 }
@@ -76,8 +78,7 @@ class CatalogLoader {
         .record_count = load_little_endian<std::uint32_t>(&bytes[12]),
         .index_bytes = load_little_endian<std::uint32_t>(&bytes[16]),
         .tier = load_little_endian<FileTier>(&bytes[24])};
-    ASSIGN_OR_RETURN(catalog_.files[*number],
-                     ValueFile::open(directory_, properties, dictionary->second));
+    catalog_.files[*number] = std::make_shared<const ValueFile>(properties, dictionary->second);
     return {};
   }
 
@@ -110,6 +111,15 @@ Result<Catalog> Catalog::load(const ValueDirectory& directory, const EngineSnaps
                                    ReadMode::blocking, add_entry));
   RETURN_IF_ERROR(status);
   return loader.take_catalog();
+}
+
+Status Catalog::check_files_exist(const ValueDirectory& directory,
+                                  std::span<const std::string> sorted_names) const {
+  for (const auto& file : files | std::views::values) {
+    if (std::ranges::binary_search(sorted_names, file->id.format_name())) continue;
+    return make_error(ErrorCode::corruption, "{} is missing", directory.get_file_path(file->id));
+  }
+  return {};
 }
 
 std::string Catalog::make_sample_key(FileNumber number) { return make_key(sample_prefix, number); }

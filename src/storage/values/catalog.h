@@ -41,10 +41,13 @@ struct Catalog {
   // Nullopt removes the key.
   using Changes = std::map<std::string, std::optional<std::string>>;
 
-  // Reads the catalog of `keys`, and opens each listed file. Blocks.
+  // Reads the catalog of `keys`. Blocks.
   static Result<Catalog> load(const ValueDirectory& directory, const EngineSnapshot& keys);
   static std::string make_sample_key(FileNumber number);
 
+  // Fails with ErrorCode::corruption unless `sorted_names` has the name of each file.
+  Status check_files_exist(const ValueDirectory& directory,
+                           std::span<const std::string> sorted_names) const;
   // Returns the writes that turn `previous` into this catalog, whose new files are `added_files`.
   Changes encode_changes(const Catalog& previous, std::span<const WrittenFile> added_files) const;
   std::uint64_t sum_file_bytes() const;

@@ -17,7 +17,7 @@ constexpr double max_size_ratio = 0.95;
 bool is_due_for_replacement(const Catalog& catalog, const Dictionary& dictionary) {
   std::uint64_t byte_count = 0;
   for (const auto& file : catalog.files | std::views::values) {
-    if (file->dictionary.get() == &dictionary) byte_count += file->file_bytes;
+    if (file->get_dictionary().get() == &dictionary) byte_count += file->file_bytes;
   }
   return byte_count >= catalog.sum_file_bytes() / replacement_divisor;
 }

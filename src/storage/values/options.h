@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <string_view>
 
 #include "base/bytes.h"
 
@@ -21,6 +22,8 @@ enum class SpacePressure : std::uint8_t {
 struct ValueFileOptions {
   // A smaller value stays in the key engine.
   std::uint64_t min_value_bytes = kibibyte;
+  // See Options::startup_key_tags.
+  std::string_view startup_key_tags;
   // A file ends with the record that reaches this size.
   std::uint32_t max_file_bytes = 64 * mebibyte;
   // Bounds the keys that one relocation holds. A file's index takes at most about an eighth.

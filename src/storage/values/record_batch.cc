@@ -51,7 +51,7 @@ void add_readahead(const ValueState& state, std::span<Extent> extents, bool is_s
   std::uint64_t remaining_bytes = max_readahead_bytes;
   for (Extent& extent : extents) {
     const bool is_dense = is_streaming && extent.file->tier == FileTier::merged;
-    const std::optional<std::uint32_t> byte_count = extent.file->readahead.record_read(
+    const std::optional<std::uint32_t> byte_count = extent.file->get_readahead().record_read(
         extent.offset, extent.end,
         {.initial_bytes = is_dense ? ScanReadahead::max_bytes / 2 : 0,
          .limit_bytes = std::uint32_t(std::min<std::uint64_t>(
@@ -68,7 +68,7 @@ void read_selected_extents(const ValueState& state, std::span<Extent> extents, b
   absl::InlinedVector<ExtentRead, typical_record_count> reads;
   for (const Extent& extent : extents) {
     if (extent.has_readahead != has_readahead) continue;
-    reads.push_back({extent.file->file.get(), extent.offset, extent.end - extent.offset});
+    reads.push_back({extent.file->find_open_file(), extent.offset, extent.end - extent.offset});
   }
   if (reads.empty()) return;
   read_extents(state, reads, is_direct, memory);
@@ -112,7 +112,7 @@ void RecordBatch::read_records(bool is_direct, std::optional<Readahead> readahea
   for (Target& target : targets) {
     const ValuePointer& pointer = target.record->pointer;
     const Result<const ValueFile*> file = find_value_file(state_, pointer);
-    if (!file.ok()) continue;
+    if (!file.ok() || !(*file)->open_file(state_.directory).ok()) continue;
     if (extents.empty() || !extents.back().add_record(pointer)) {
       extents.push_back({*file, pointer.offset, pointer.offset + pointer.size});
     }
@@ -140,7 +140,8 @@ Status RecordBatch::decode_value(std::size_t index, std::string_view key,
   if (!bytes.empty()) return file->decode_value(bytes, pointer, key, value);
   // The failure may have been a neighbor's.
   AlignedMemory memory;
-  ExtentRead read{file->file.get(), pointer.offset, pointer.size};
+  ASSIGN_OR_RETURN(File* const open_file, file->open_file(state_.directory));
+  ExtentRead read{open_file, pointer.offset, pointer.size};
   read_extents(state_, {&read, 1}, /*is_direct=*/false, memory);
   ASSIGN_OR_RETURN(const std::string_view record, std::move(read.bytes));
   return file->decode_value(record, pointer, key, value);

@@ -29,8 +29,11 @@ bool belongs_in_file(const ValueFileOptions& options, std::uint64_t pointer_tag,
                      std::string_view key, std::string_view value) {
   // The metadata is read from states whose files may be gone.
   if (key.empty()) return false;
-  return (value.size() >= options.min_value_bytes && key.size() <= max_key_bytes) ||
-         ValuePointer::decode(pointer_tag, value);
+  if (value.size() >= options.min_value_bytes && key.size() <= max_key_bytes && key[0] != '\0' &&
+      options.startup_key_tags.find(key[0]) == std::string_view::npos) {
+    return true;
+  }
+  return ValuePointer::decode(pointer_tag, value).has_value();
 }
 
 std::uint64_t Relocation::bound_memory_bytes(const ValueFileProperties& victim) {

@@ -55,21 +55,28 @@ Result<std::uint64_t> get_file_size(File& file) {
 
 }  // namespace
 
-Result<std::shared_ptr<const ValueFile>> ValueFile::open(
-    const ValueDirectory& directory, const ValueFileProperties& properties,
-    std::shared_ptr<const Dictionary> dictionary) {
-  const std::string path = directory.get_file_path(properties.id);
-  ASSIGN_OR_RETURN(std::unique_ptr<File> file,
-                   directory.get_file_system().open_file(path, OpenMode::random_access));
-  ASSIGN_OR_RETURN(const std::uint64_t size, get_file_size(*file));
-  if (size != properties.file_bytes) {
-    return make_error(ErrorCode::corruption, "{} has {} bytes, expected {}", path, size,
-                      properties.file_bytes);
+Result<File*> ValueFile::open_file(const ValueDirectory& directory) const {
+  if (File* const file = find_open_file()) return file;
+  const std::scoped_lock lock(mutex_);
+  if (!file_) {
+    const ReadStallTimer::Read pending(directory.get_read_stall_timer());
+    ASSIGN_OR_RETURN(file_, directory.get_file_system().open_file(directory.get_file_path(id),
+                                                                  OpenMode::random_access));
+    open_file_.store(file_.get(), std::memory_order_release);
   }
-  return std::make_shared<const ValueFile>(properties, std::move(dictionary), std::move(file));
+  return file_.get();
+}
+
+Status ValueFile::verify_size(const ValueDirectory& directory) const {
+  ASSIGN_OR_RETURN(File* const file, open_file(directory));
+  ASSIGN_OR_RETURN(const std::uint64_t size, get_file_size(*file));
+  if (size == file_bytes) return {};
+  return make_error(ErrorCode::corruption, "{} has {} bytes, expected {}",
+                    directory.get_file_path(id), size, file_bytes);
 }
 
 Result<std::string> ValueFile::read_index(const ValueDirectory& directory) const {
+  ASSIGN_OR_RETURN(File* const file, open_file(directory));
   ASSIGN_OR_RETURN(auto index, DirectReader(directory, *file).read_index(id, file_bytes));
   return std::move(index.bytes);
 }

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <memory>
+#include <mutex>
 #include <span>
 #include <string>
 
@@ -35,25 +37,39 @@ struct ValueFileProperties {
   FileTier tier = FileTier::hot;
 };
 
-// A complete, synced file that is open for reading.
-struct ValueFile : ValueFileProperties {
+// A file that was complete and synced. It opens on its first use, so a start opens none, and a
+// missing or truncated one fails only the reads that need its bytes. Thread-safe.
+class ValueFile : public ValueFileProperties {
+ public:
+  ValueFile(const ValueFileProperties& properties, std::shared_ptr<const Dictionary> dictionary)
+      : ValueFileProperties(properties), dictionary_(std::move(dictionary)) {}
+
+  // Fails with ErrorCode::corruption if the file is missing. Blocks unless it is open.
+  Result<File*> open_file(const ValueDirectory& directory) const;
+  // Returns null unless open_file has succeeded. Does not block.
+  File* find_open_file() const { return open_file_.load(std::memory_order_acquire); }
   // Fails with ErrorCode::corruption if the file is missing or has another size. Blocks.
-  static Result<std::shared_ptr<const ValueFile>> open(
-      const ValueDirectory& directory, const ValueFileProperties& properties,
-      std::shared_ptr<const Dictionary> dictionary);
+  Status verify_size(const ValueDirectory& directory) const;
 
   Status decode_value(std::string_view record, const ValuePointer& pointer, std::string_view key,
                       std::string& value) const {
     return decode_record(record, {id, pointer.offset, key},
-                         dictionary ? std::string_view(dictionary->bytes) : "", value);
+                         dictionary_ ? std::string_view(dictionary_->bytes) : "", value);
   }
   // Returns the bytes for decode_sized_keys. Blocks.
   Result<std::string> read_index(const ValueDirectory& directory) const;
 
   // May be null.
-  std::shared_ptr<const Dictionary> dictionary;
-  std::unique_ptr<File> file;
-  mutable ScanReadahead readahead{};
+  const std::shared_ptr<const Dictionary>& get_dictionary() const { return dictionary_; }
+  ScanReadahead& get_readahead() const { return readahead_; }
+
+ private:
+  std::shared_ptr<const Dictionary> dictionary_;
+  // Guards file_.
+  mutable std::mutex mutex_;
+  mutable std::unique_ptr<File> file_;
+  mutable std::atomic<File*> open_file_ = nullptr;
+  mutable ScanReadahead readahead_;
 };
 
 // Reads all of a file from the disk, and verifies its checksums. Blocks.

@@ -15,6 +15,8 @@ namespace {
 constexpr std::uint64_t useful_page_cache_divisor = 4;
 // After a start, each run_maintenance looks up the samples of this many files.
 constexpr std::size_t max_sampled_file_count = 16;
+// It also opens this many files, and verifies their sizes.
+constexpr std::size_t max_verified_file_count = 256;
 
 std::string_view to_view(const ValuePointer::Bytes& bytes) { return {bytes.data(), bytes.size()}; }
 
@@ -158,7 +160,9 @@ Result<std::unique_ptr<ValueFileEngine>> ValueFileEngine::open(
   if (resources.check_earlier_state) {
     // A collection may have deleted files of the earlier state, and no log holds their values.
     key_resources.check_earlier_state = [&](const EngineSnapshot& keys) -> Status {
-      RETURN_IF_ERROR(Catalog::load(engine->directory_, keys));
+      ASSIGN_OR_RETURN(const Catalog catalog, Catalog::load(engine->directory_, keys));
+      ASSIGN_OR_RETURN(const auto names, file_system.list_directory(directory));
+      RETURN_IF_ERROR(catalog.check_files_exist(engine->directory_, names));
       return resources.check_earlier_state(keys);
     };
   }
@@ -179,6 +183,9 @@ Status ValueFileEngine::remove_unlisted_files() {
   }
   ASSIGN_OR_RETURN(const std::vector<std::string> names,
                    directory_.get_file_system().list_directory(directory_.get_path()));
+  if (!catalog.files.empty()) directory_.reserve_number(catalog.files.rbegin()->first);
+  // The state may then be older than the one that the unlisted files belong to.
+  damage_ = catalog.check_files_exist(directory_, names);
   for (const std::string& name : names) {
     const std::optional<ValueFileId> id = ValueFileId::parse_name(name);
     if (!id) continue;
@@ -186,7 +193,7 @@ Status ValueFileEngine::remove_unlisted_files() {
     const auto listed = catalog.files.find(id->number);
     if (listed != catalog.files.end() && listed->second->id.salt == id->salt) continue;
     // It only takes space, and the next start tries again.
-    std::ignore = directory_.remove_file(*id);
+    if (damage_.ok()) std::ignore = directory_.remove_file(*id);
   }
   return {};
 }
@@ -305,6 +312,7 @@ Duration ValueFileEngine::get_read_stall() const {
 
 EngineStatistics ValueFileEngine::run_maintenance(bool is_disk_full) {
   EngineStatistics statistics = key_engine_->run_maintenance(is_disk_full);
+  verify_file_sizes();
   // The estimates already reflect a failed write, and state_ does not.
   if (!commit_) load_samples();
   const std::scoped_lock lock(mutex_);
@@ -315,6 +323,27 @@ EngineStatistics ValueFileEngine::run_maintenance(bool is_disk_full) {
   estimator_.advance_time();
   statistics.file_bytes += state_->catalog.sum_file_bytes();
   return statistics;
+}
+
+Status ValueFileEngine::take_background_damage() {
+  RETURN_IF_ERROR(key_engine_->take_background_damage());
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(damage_, {});
+}
+
+// Finds a truncated file long before the scrub would.
+void ValueFileEngine::verify_file_sizes() {
+  const std::shared_ptr<const ValueState> state = get_state();
+  const auto& files = state->catalog.files;
+  auto next = files.lower_bound(next_verified_number_);
+  for (std::size_t count = 0; count < max_verified_file_count && next != files.end();
+       ++count, ++next) {
+    next_verified_number_ = next->first + 1;
+    Status verified = next->second->verify_size(directory_);
+    if (verified.ok() || verified.error().code != ErrorCode::corruption) continue;
+    const std::scoped_lock lock(mutex_);
+    damage_ = std::move(verified);
+  }
 }
 
 // A file whose sample cannot be read is not collected until it can. The scrub reports the damage.

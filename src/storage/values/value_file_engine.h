@@ -52,7 +52,8 @@ struct ValueFileStatistics {
 // The methods block. Only run_collection_step and those that read may run beside another.
 class ValueFileEngine final : public Engine {
  public:
-  // Deletes the value files that an interrupted write left, but nothing if it fails.
+  // Deletes the value files that an interrupted write left, but nothing if it fails or if a listed
+  // file is missing. take_background_damage reports a missing or truncated file.
   static Result<std::unique_ptr<ValueFileEngine>> open(FileSystem& file_system,
                                                        const std::string& directory,
                                                        const EngineFactory& key_engine_factory,
@@ -72,7 +73,7 @@ class ValueFileEngine final : public Engine {
   Status verify_file_list() override { return key_engine_->verify_file_list(); }
   Duration get_read_stall() const override;
   EngineStatistics run_maintenance(bool is_disk_full) override;
-  Status take_background_damage() override { return key_engine_->take_background_damage(); }
+  Status take_background_damage() override;
   std::uint64_t get_excess_cache_bytes() const override;
   void stop_background_work() override;
 
@@ -93,6 +94,7 @@ class ValueFileEngine final : public Engine {
   std::shared_ptr<const ValueState> make_state(Catalog catalog) const;
   Result<std::unique_ptr<Commit>> prepare_commit(const EngineBatch& batch);
   void publish_commit(const EngineBatch& batch);
+  void verify_file_sizes();
   void load_samples();
   void compact_converted_keys(bool is_compacting);
 
@@ -110,7 +112,8 @@ class ValueFileEngine final : public Engine {
   std::atomic<std::uint64_t> pointer_tag_ = 0;
   // Set from a write's preparation until it, or its repeat, has succeeded.
   std::unique_ptr<Commit> commit_;
-  // Where load_samples continues.
+  // Where verify_file_sizes and load_samples continue.
+  FileNumber next_verified_number_ = 0;
   FileNumber next_sampled_number_ = 0;
   // Of the estimator and the relocation.
   std::atomic<std::uint64_t> memory_bytes_ = 0;
@@ -134,6 +137,8 @@ class ValueFileEngine final : public Engine {
   std::vector<std::shared_ptr<const ValueFile>> retired_files_;
   std::uint64_t relocated_bytes_ = 0;
   std::uint64_t collected_file_count_ = 0;
+  // For the next take_background_damage.
+  Status damage_;
 };
 
 }  // namespace waybill::storage

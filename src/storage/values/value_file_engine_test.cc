@@ -21,6 +21,9 @@ constexpr int key_count = 60;
 
 enum class WriteFault : std::uint8_t { none, before_commit, after_commit };
 
+// The key engine's own syncs would otherwise make the names of the value files durable.
+std::string get_key_directory(const std::string& path) { return path + "/keys"; }
+
 class FaultyEngine final : public Engine {
  public:
   FaultyEngine(std::unique_ptr<Engine> engine, WriteFault& fault)
@@ -33,7 +36,7 @@ class FaultyEngine final : public Engine {
   }
   std::unique_ptr<EngineSnapshot> create_snapshot() override { return engine_->create_snapshot(); }
   Status create_checkpoint(const std::string& path) override {
-    return engine_->create_checkpoint(path);
+    return engine_->create_checkpoint(get_key_directory(path));
   }
   std::vector<EngineFile> list_files() override { return engine_->list_files(); }
   void stop_background_work() override {}
@@ -92,13 +95,19 @@ class EngineHost {
     factory.open_engine = [this, open = factory.open_engine](
                               const std::string& engine_path,
                               const EngineResources& resources) -> Result<std::unique_ptr<Engine>> {
-      ASSIGN_OR_RETURN(std::unique_ptr<Engine> opened, open(engine_path, resources));
+      const std::string key_path = get_key_directory(engine_path);
+      RETURN_IF_ERROR(get_file_system().create_directories(key_path));
+      ASSIGN_OR_RETURN(std::unique_ptr<Engine> opened, open(key_path, resources));
       return std::make_unique<FaultyEngine>(std::move(opened), write_fault);
     };
     options.random_seed = random_();
     return ValueFileEngine::open(get_file_system(), path, factory,
                                  {.page_cache_bytes = draw_below(2) == 0 ? 0 : UINT64_MAX},
                                  options);
+  }
+  std::unique_ptr<Engine> open_key_engine() {
+    return *make_memory_engine_factory(get_file_system())
+                .open_engine(get_key_directory(directory), {});
   }
   Status open_engine() {
     engine.reset();
@@ -231,6 +240,7 @@ TEST(ValueFileEngineTest, APowerLossAtAnyCallLeavesTheOldOrTheNewState) {
       host.lose_power();
       const Status opened = host.open_engine();
       ASSERT_TRUE(opened.ok()) << opened.error().to_string();
+      ASSERT_TRUE(host.engine->take_background_damage().ok());
       if (host.read_model() != host.model) host.model = host.attempted_model;
       EXPECT_EQ(host.read_model(), host.model);
       host.expect_only_listed_files();
@@ -281,9 +291,22 @@ TEST(ValueFileEngineTest, AFailedWriteKeepsTheFilesOfBothOutcomes) {
     ASSERT_TRUE(host.get_file_system().sync_directory(directory).ok());
     host.lose_power();
     ASSERT_TRUE(host.open_engine().ok());
+    ASSERT_TRUE(host.engine->take_background_damage().ok());
     EXPECT_EQ(host.read_model(),
               fault == WriteFault::after_commit ? host.attempted_model : host.model);
     host.expect_only_listed_files();
+  }
+}
+
+TEST(ValueFileEngineTest, ACheckpointSurvivesAPowerLoss) {
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    EngineHost host(seed);
+    host.prepare_collection();
+    ASSERT_TRUE(host.engine->create_checkpoint("/checkpoint").ok());
+    host.lose_power();
+    const Result<Model> content = scan_all(*(*host.open_directory("/checkpoint"))->create_snapshot());
+    ASSERT_TRUE(content.ok()) << content.error().to_string();
+    EXPECT_EQ(*content, host.model);
   }
 }
 
@@ -360,18 +383,62 @@ TEST(ValueFileEngineTest, ADamagedLiveRecordKeepsItsFileAndNoOther) {
   EXPECT_EQ(host.read_model(), host.model);
 }
 
-TEST(ValueFileEngineTest, AMissingOrTruncatedFileFailsTheOpeningAndDeletesNothing) {
+TEST(ValueFileEngineTest, AMissingOrTruncatedFileIsDamageThatFailsOnlyItsOwnKeys) {
   for (const bool is_missing : {false, true}) {
     EngineHost host;
-    host.prepare_collection();
+    host.engine->enable_files();
+    ASSERT_TRUE(host.write_change(host.make_large_puts(1)).ok());
     const std::string path = fmt::format("{}/{}", directory, host.list_value_files().at(0));
     FileSystem& file_system = host.get_file_system();
-    ASSERT_TRUE((*file_system.open_file(path, OpenMode::read_write))->truncate(100).ok());
+    const std::string content = *read_file(file_system, path);
+    ASSERT_TRUE((*file_system.open_file(path, OpenMode::read_write))->truncate(500).ok());
     if (is_missing) ASSERT_TRUE(file_system.remove_path(path).ok());
-    const std::vector<std::string> names = host.list_value_files();
-    EXPECT_EQ(host.open_engine().error().code, ErrorCode::corruption);
-    EXPECT_EQ(host.list_value_files(), names);
+    ASSERT_TRUE(host.open_engine().ok());
+    host.engine->run_maintenance(/*is_disk_full=*/false);
+    EXPECT_EQ(host.engine->take_background_damage().error().code, ErrorCode::corruption);
+
+    const auto snapshot = host.engine->create_snapshot();
+    std::vector<std::string> failed_keys;
+    for (const auto& [key, expected] : host.model) {
+      const Result<Value> value = snapshot->get(key, ReadMode::blocking, CachePolicy::bypass);
+      if (value.ok()) {
+        EXPECT_EQ(**value, expected) << key;
+      } else {
+        EXPECT_EQ(value.error().code, ErrorCode::corruption) << key;
+        failed_keys.push_back(key);
+      }
+    }
+    ASSERT_FALSE(failed_keys.empty());
+    EXPECT_EQ(failed_keys.front() == "k00", is_missing);
+    EXPECT_LT(failed_keys.size(), key_count / 2);
+    EXPECT_EQ(scan_all(*snapshot).error().code, ErrorCode::corruption);
+
+    // The cause was temporary.
+    ASSERT_TRUE((*file_system.open_file(path, OpenMode::read_write))->write_at(0, content).ok());
+    EXPECT_EQ(*scan_all(*snapshot), host.model);
   }
+}
+
+TEST(ValueFileEngineTest, AStartThatMissesAListedFileDeletesNoUnlistedOne) {
+  EngineHost host;
+  host.prepare_collection();
+  const std::string path = fmt::format("{}/{}", directory, host.list_value_files().at(0));
+  ASSERT_TRUE(host.get_file_system().remove_path(path).ok());
+  const std::vector<std::string> names = host.list_value_files();
+  ASSERT_TRUE(host.open_engine().ok());
+  ASSERT_GE(names.size(), host.engine->get_statistics().file_count);
+  EXPECT_EQ(host.list_value_files(), names);
+}
+
+TEST(ValueFileEngineTest, ValuesThatAStartReadsStayInTheKeyEngine) {
+  EngineHost host;
+  host.options.startup_key_tags = "c";
+  ASSERT_TRUE(host.open_engine().ok());
+  host.engine->enable_files();
+  const std::string value = host.draw_value(large_value_bytes);
+  ASSERT_TRUE(host.write_change({.entries = {{std::string(1, 0), value}, {"c1", value}}}).ok());
+  host.collect_all();
+  EXPECT_EQ(host.list_value_files(), std::vector<std::string>());
 }
 
 TEST(ValueFileEngineTest, AWriteThatFindsNoSpaceLeavesNoFileAndTakesThoseOfACollection) {
@@ -392,8 +459,7 @@ TEST(ValueFileEngineTest, TheKeyEngineHasOnlyTheValuesUntilFilesAreEnabled) {
   EngineHost host;
   const auto read_key_engine = [&] {
     Model content;
-    const auto engine =
-        *make_memory_engine_factory(host.get_file_system()).open_engine(directory, {});
+    const auto engine = host.open_key_engine();
     EXPECT_TRUE(engine->create_snapshot()
                     ->visit_range({}, Direction::ascending, ReadMode::blocking,
                                   [&](std::string_view key, std::string_view value) {
@@ -439,8 +505,7 @@ TEST(ValueFileEngineTest, OnlyValuesThatResembleOneAnotherGetADictionary) {
     ASSERT_TRUE(host.open_engine().ok());
     EXPECT_EQ(host.read_model(), host.model);
     const ValueDirectory files(host.get_file_system(), directory, {}, host.options);
-    const auto keys =
-        *make_memory_engine_factory(host.get_file_system()).open_engine(directory, {});
+    const auto keys = host.open_key_engine();
     const Catalog catalog = *Catalog::load(files, *keys->create_snapshot());
     EXPECT_EQ(catalog.find_newest_dictionary() == nullptr, is_random);
     EXPECT_EQ(catalog.sum_file_bytes() < key_count * large_value_bytes / 2, !is_random);

@@ -104,7 +104,8 @@ Status ValueFileWriter::finish_file() {
                                        .record_count = std::uint32_t(records.size()),
                                        .index_bytes = std::uint32_t(index_.size()),
                                        .tier = options_.tier};
-  ASSIGN_OR_RETURN(auto file, ValueFile::open(directory_, properties, options_.dictionary));
+  auto file = std::make_shared<const ValueFile>(properties, options_.dictionary);
+  RETURN_IF_ERROR(file->verify_size(directory_));
   files_.push_back({std::move(file), draw_sample(records, properties, index_offset)});
   index_.clear();
   written_bytes_ = 0;

@@ -35,13 +35,14 @@ AlignedMemory& get_thread_memory() {
 Status read_cached_value(const ValueState& state, const ValuePointer& pointer, std::string_view key,
                          std::string& value) {
   const Result<const ValueFile*> file = find_value_file(state, pointer);
+  File* const open_file = file.ok() ? (*file)->find_open_file() : nullptr;
   // An attempt would start a buffered read.
-  if (!file.ok() || state.has_direct_reads || is_large(pointer)) {
+  if (open_file == nullptr || state.has_direct_reads || is_large(pointer)) {
     return Error{ErrorCode::unavailable};
   }
   char* const buffer = get_thread_memory().reserve_bytes(max_small_value_bytes);
   const std::string_view record(buffer, pointer.size);
-  if ((*file)->file->read_from_cache(pointer.offset, {buffer, pointer.size}) &&
+  if (open_file->read_from_cache(pointer.offset, {buffer, pointer.size}) &&
       (*file)->decode_value(record, pointer, key, value).ok()) {
     return {};
   }
