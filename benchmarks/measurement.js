@@ -145,9 +145,10 @@ export function readCompactionCpuMs(pids) {
 }
 
 /**
- * Returns the resident memory of a process: all of it (VmRSS), or without mapped files (RssAnon).
+ * Returns the resident memory of a process: all of it (VmRSS), its peak (VmHWM), or without mapped
+ * files (RssAnon).
  * @param {number} pid
- * @param {'VmRSS' | 'RssAnon'} field A field of /proc/PID/status.
+ * @param {'VmRSS' | 'VmHWM' | 'RssAnon'} field A field of /proc/PID/status.
  */
 export function readResidentBytes(pid, field) {
   const status = readFileSync(`/proc/${pid}/status`, 'utf8');

@@ -5,17 +5,19 @@
 // cache included. Data goes to $TMPDIR, which must be on a disk.
 // Usage: benchmarks/steady_state.js [--binaries NEW,OLD] [--rounds 3] [--documents 1000000]
 //          [--data-per-memory 4] [--scans 20] [--read-rate 10000] [--write-rate 2500]
-//          [--routers 1] [--warmup 300] [--duration 300] [--set NAME=VALUE]...
+//          [--routers 1] [--warmup 300] [--duration 300] [--load-rate 20000] [--set NAME=VALUE]...
+//          [--epilogue restart,scan,index,backup] [--skip-verification]
+// With --data-per-memory 0.25, every document is cached.
 import { mkdtemp, rm } from 'node:fs/promises';
 import os from 'node:os';
 import path from 'node:path';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { parseArgs } from 'node:util';
 import { startBench } from '../tests/harness/bench.js';
-import { waybillBinary } from '../tests/harness/process.js';
+import { runProcess, waitUntil, waybillBinary } from '../tests/harness/process.js';
 import { LargeShard, longTimeoutMs } from './large_data/large_shard.js';
 import { listStoreFiles, readCounters } from './large_data/member_usage.js';
-import { FigureTable, getReport, parseSettings } from './measurement.js';
+import { FigureTable, getReport, parseSettings, readResidentBytes } from './measurement.js';
 
 const options = parseArgs({
   options: {
@@ -29,6 +31,10 @@ const options = parseArgs({
     routers: { type: 'string', default: '1' },
     warmup: { type: 'string', default: '300' },
     duration: { type: 'string', default: '300' },
+    // Documents per second that the load reaches at least.
+    'load-rate': { type: 'string', default: '20000' },
+    epilogue: { type: 'string', default: 'restart,scan,index,backup' },
+    'skip-verification': { type: 'boolean', default: false },
     'base-port': { type: 'string', default: '9000' },
     set: { type: 'string', multiple: true, default: [] },
   },
@@ -38,7 +44,7 @@ const documentCount = Number(options.documents);
 const [readRate, writeRate] = [Number(options['read-rate']), Number(options['write-rate'])];
 const insertRate = writeRate / (1 + Number(options.scans));
 // The first shipment expires this long after the load has begun, when the run should be starting.
-const loadMs = 10_000 + documentCount / 20;
+const loadMs = 5000 + (1000 * documentCount) / Number(options['load-rate']);
 
 /**
  * Returns the sums of the members' counters.
@@ -77,28 +83,56 @@ async function sampleSpace(shard, member, shipments) {
 }
 
 /**
- * Times a scan and an index build that read every document, on the files that the run has left.
+ * Kills a follower, and returns the milliseconds from its start until it has replayed its log.
+ * @param {LargeShard} shard
+ */
+async function measureRestart(shard) {
+  const members = await shard.getMembers('shard0');
+  const index = members.findIndex(({ state }) => state === 'follower');
+  await shard.killNodes(members[index]);
+  const startMs = performance.now();
+  await shard.startMember(members[index].name);
+  await waitUntil(`${members[index].name} has caught up`, async () => {
+    const { state, applied_index: appliedIndex } = (await shard.getMembers('shard0'))[index];
+    return state === 'follower' && Number(appliedIndex) >= Number(members[index].applied_index);
+  });
+  return performance.now() - startMs;
+}
+
+/**
+ * Times the steps of --epilogue on the files that the run has left. All but the restart read every
+ * document.
  * @param {LargeShard} shard
  * @param {import('mongodb').Collection} shipments
  */
-async function measureScans(shard, shipments) {
-  const members = [await shard.waitForPrimary('shard0')];
-  const measure = async (/** @type {() => Promise<unknown>} */ run) => {
+async function measureEpilogue(shard, shipments) {
+  const backupDirectory = path.join(shard.directory, 'backup');
+  const backupArguments = ['backup', '--directory', shard.directory, '--output', backupDirectory];
+  /** @type {Record<string, () => Promise<unknown>>} */
+  const scans = {
+    scan: () => shipments.countDocuments({ service: 'express' }),
+    index: () => shipments.createIndex({ customer: 1 }),
+    backup: () => runProcess(shard.options.binary ?? waybillBinary, backupArguments),
+  };
+  /** @type {Record<string, number>} */
+  const figures = {};
+  for (const step of options.epilogue.split(',').filter(Boolean)) {
+    if (step === 'restart') {
+      figures['Restart ms'] = await measureRestart(shard);
+      continue;
+    }
+    if (!scans[step]) throw new Error(`--epilogue has the unknown step "${step}"`);
     const count = await shard.countDocuments();
+    const members = await shard.getMembers('shard0');
     const first = await sumCounters(shard, members);
-    await run();
+    await scans[step]();
     const last = await sumCounters(shard, members);
-    const getMicroseconds = (/** @type {'timeMs' | 'cpuMs'} */ name) =>
-      (1000 * (last(name) - first(name))) / count;
-    return { time: getMicroseconds('timeMs'), cpu: getMicroseconds('cpuMs') };
-  };
-  const scan = await measure(() => shipments.countDocuments({ service: 'express' }));
-  const build = await measure(() => shipments.createIndex({ customer: 1 }));
-  return {
-    'Scan µs/document': scan.time,
-    'Its CPU': scan.cpu,
-    'Index build µs/document': build.time,
-  };
+    figures[`${step}, µs/document`] =
+      (1000 * (last('timeMs') - first('timeMs'))) / members.length / count;
+    figures[`${step}, CPU`] = (1000 * (last('cpuMs') - first('cpuMs'))) / count;
+  }
+  const peaks = (await shard.getMembers('shard0')).map(({ pid }) => readResidentBytes(pid, 'VmHWM'));
+  return { ...figures, 'Peak resident MiB': Math.max(...peaks) / 2 ** 20 };
 }
 
 /**
@@ -126,6 +160,7 @@ async function measureShard(shard, seed) {
     // tenths in the first eighth.
     ...{ 'recent-share': 1, zipf: 2, 'max-key-share': 20 / documentCount },
     rate: readRate + writeRate,
+    ...(options['skip-verification'] && { 'skip-verification': true }),
   });
   let first, last, space;
   try {
@@ -153,11 +188,13 @@ async function measureShard(shard, seed) {
     "Members' CPU µs/operation": (1000 * getChange('cpuMs')) / operationCount,
     'Of that, loops': (1000 * getChange('loopCpuMs')) / operationCount,
     reads: (1000 * getChange('readCpuMs')) / operationCount,
+    'write-backs': (1000 * getChange('writeBackCpuMs')) / operationCount,
+    'garbage collection': (1000 * getChange('maintenanceCpuMs')) / operationCount,
     compactions: (1000 * getChange('compactionCpuMs')) / operationCount,
     'Misses/operation': getChange('threadReadCount') / operationCount,
     'Disk bytes/write and member': getChange('writtenBytes') / writeCount / memberCount,
     ...space,
-    ...(await measureScans(shard, shipments)),
+    ...(await measureEpilogue(shard, shipments)),
     'Stolen cores': getChange('stolenCpuMs') / memberCount / seconds / 1000,
   };
 }

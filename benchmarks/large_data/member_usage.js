@@ -25,6 +25,8 @@ export async function readCounters(cluster, member) {
     stolenCpuMs: readStolenCpuMs(),
     loopCpuMs: sumCpuMs((thread) => thread.path.endsWith(`/task/${member.pid}`)),
     readCpuMs: sumCpuMs(({ name }) => name === 'read'),
+    writeBackCpuMs: sumCpuMs(({ name }) => name === 'storage'),
+    maintenanceCpuMs: sumCpuMs(({ name }) => name === 'maintenance'),
     compactionCpuMs: sumCpuMs(({ name }) => name.startsWith('rocksdb:')),
     readBytes: getIoField('read_bytes'),
     writtenBytes: getIoField('write_bytes'),

@@ -18,6 +18,7 @@
 #include "base/check.h"
 #include "runtime/real/deferred_call.h"
 #include "runtime/real/resource_shortage.h"
+#include "runtime/real/thread_cache.h"
 #include "runtime/real/thread_priority.h"
 
 // One arena: memory that one thread frees is then reusable by all, and one hook covers the heap.
@@ -192,6 +193,14 @@ bool merge_extents(extent_hooks_t* /*hooks*/, void* /*first_address*/, std::size
   return false;
 }
 
+// It fails only if the cache is disabled.
+void flush_thread_cache() { mallctl("thread.tcache.flush", nullptr, nullptr, nullptr, 0); }
+
+void disable_thread_cache() {
+  bool is_enabled = false;
+  CHECK(mallctl("thread.tcache.enabled", nullptr, nullptr, &is_enabled, sizeof(is_enabled)) == 0);
+}
+
 }  // namespace
 
 std::uint64_t measure_anonymous_bytes() {
@@ -208,6 +217,7 @@ void configure_allocator() {
   std::size_t oversize_threshold = std::numeric_limits<std::size_t>::max();
   CHECK(mallctl("arena.0.oversize_threshold", nullptr, nullptr, &oversize_threshold,
                 sizeof(oversize_threshold)) == 0);
+  thread_cache_control = {flush_thread_cache, disable_thread_cache};
   prefaulter = new Prefaulter();
   constexpr const char* name = "arena.0.extent_hooks";
   std::size_t size = sizeof(extent_hooks_t*);

@@ -4,12 +4,17 @@
 #include <unistd.h>
 
 #include <cstdlib>
+#include <latch>
+#include <mutex>
 #include <thread>
 #include <vector>
 
 #include "base/bytes.h"
 #include "base/check.h"
+#include "runtime/executor.h"
 #include "runtime/real/deferred_call.h"
+#include "runtime/real/real_runtime.h"
+#include "runtime/task_group.h"
 
 namespace waybill::cli {
 namespace {
@@ -42,6 +47,40 @@ TEST(Allocator, ThreadMayFreeALargeBlockBeforeItAllocates) {
 TEST(Allocator, ReturnsFreedPagesAboveTheLimit) {
   GTEST_FLAG_SET(death_test_style, "threadsafe");
   EXPECT_EXIT(free_beyond_limit(), testing::ExitedWithCode(0), "");
+}
+
+[[noreturn]] void use_blocks_on_every_read_thread() {
+  configure_allocator();
+  constexpr int thread_count = 32;
+  RealRuntime runtime({.log_level = LogLevel::off});
+  std::latch started(thread_count);
+  std::mutex mutex;
+  const auto use_blocks = [&] {
+    started.arrive_and_wait();
+    const std::scoped_lock lock(mutex);
+    for (std::size_t size = kibibyte; size <= 4 * kibibyte; size += 256) {
+      const std::vector<std::string> blocks(256, std::string(size - 1, 'x'));
+    }
+  };
+  const auto run_job = [&]() -> Task<> {
+    co_await run_in_background(runtime, ThreadPool::read, use_blocks);
+  };
+  const auto run_jobs = [&]() -> Task<> {
+    TaskGroup jobs(runtime);
+    for (int count = 0; count < thread_count; ++count) jobs.spawn(run_job());
+    co_await jobs.wait_until_empty();
+  };
+  const std::uint64_t initial_bytes = measure_anonymous_bytes();
+  runtime.run_task(run_jobs());
+  const std::uint64_t final_bytes = measure_anonymous_bytes();
+  CHECK(final_bytes < initial_bytes + 48 * mebibyte, "{} bytes grew to {}", initial_bytes,
+        final_bytes);
+  std::_Exit(0);
+}
+
+TEST(Allocator, ReadThreadsKeepLittleFreedMemory) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  EXPECT_EXIT(use_blocks_on_every_read_thread(), testing::ExitedWithCode(0), "");
 }
 #endif
 

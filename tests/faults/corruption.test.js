@@ -130,10 +130,10 @@ for (const suffix of suffixes) {
 }
 
 for (const [cause, damageFile] of Object.entries({
-  "a table file's footer": (member) => invertByte(member, 1, '.sst'),
+  'a damaged footer of a table file': (member) => invertByte(member, 1, '.sst'),
   'a missing value file': async (member) => rm((await findLargestTable(member, '.values')).file),
 })) {
-  test(`a store that does not open because of ${cause} is replaced`, async (context) => {
+  test(`a member that starts with ${cause} is repaired`, async (context) => {
     const { cluster, parcels } = await startLoadedCluster(context);
     const [member] = await cluster.getMembers('shard0');
     await cluster.killNodes(member);

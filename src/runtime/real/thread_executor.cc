@@ -6,11 +6,13 @@
 
 #include <algorithm>
 #include <array>
+#include <deque>
 #include <limits>
 #include <mutex>
 
 #include "runtime/real/crash_report.h"
 #include "runtime/real/resource_shortage.h"
+#include "runtime/real/thread_cache.h"
 #include "runtime/real/thread_priority.h"
 
 namespace waybill {
@@ -18,13 +20,42 @@ namespace waybill {
 // Of a pool whose jobs use a CPU. Read threads mostly wait for the disk.
 constexpr std::size_t max_computing_thread_count = 4;
 constexpr Duration thread_retry_delay = 100ms;
+// Further threads of a pool that waits for the disk allocate without a cache.
+constexpr std::size_t max_caching_thread_count = 2;
+constexpr time_t cache_flush_idle_seconds = 1;
+
+namespace {
+
+// Not a condition variable: glibc's can make the notifying thread wait until a thread that it woke
+// earlier has been given a CPU.
+class WorkerSignal {
+ public:
+  WorkerSignal() { ::sem_init(&semaphore_, 0, 0); }
+  WorkerSignal(const WorkerSignal&) = delete;
+  WorkerSignal& operator=(const WorkerSignal&) = delete;
+  ~WorkerSignal() { ::sem_destroy(&semaphore_); }
+
+  void post() { ::sem_post(&semaphore_); }
+  // A thread that stays idle returns its cached memory.
+  void wait() {
+    timespec deadline{};
+    ::clock_gettime(CLOCK_MONOTONIC, &deadline);
+    deadline.tv_sec += cache_flush_idle_seconds;
+    if (::sem_clockwait(&semaphore_, CLOCK_MONOTONIC, &deadline) == 0) return;
+    thread_cache_control.flush_cache();
+    while (::sem_wait(&semaphore_) != 0) CHECK(errno == EINTR);
+  }
+
+  // The thread waits, and has not been posted.
+  bool is_sleeping = false;
+
+ private:
+  sem_t semaphore_{};
+};
+
+}  // namespace
 
 struct ThreadExecutor::Pool {
-  Pool() { ::sem_init(&wake_ups, 0, 0); }
-  Pool(const Pool&) = delete;
-  Pool& operator=(const Pool&) = delete;
-  ~Pool() { ::sem_destroy(&wake_ups); }
-
   std::optional<WorkClass> find_next_class() const {
     return shares.find_next_class([&](WorkClass each) { return !queues[each].empty(); });
   }
@@ -43,11 +74,8 @@ struct ThreadExecutor::Pool {
   // An ordered pool uses only that of class point.
   PerWorkClass<IntrusiveList<BackgroundJob>> queues;
   FairShares shares;
-  // Not a condition variable: glibc's can make the notifying thread wait until a thread that it
-  // woke earlier has been given a CPU.
-  sem_t wake_ups{};
-  // Threads that wait on wake_ups and have not been posted.
-  std::size_t sleeping_count = 0;
+  // By the index of the thread. A job wakes the first that sleeps, so the later ones stay idle.
+  std::deque<WorkerSignal> signals;
   // Only the loop thread uses it, so it needs no lock.
   std::size_t thread_count = 0;
   std::size_t running_count = 0;
@@ -84,7 +112,7 @@ ThreadExecutor::~ThreadExecutor() {
     state_->is_stopping = true;
   }
   for (Pool& pool : state_->pools) {
-    for (std::size_t index = 0; index < pool.thread_count; ++index) ::sem_post(&pool.wake_ups);
+    for (WorkerSignal& signal : pool.signals) signal.post();
   }
   for (std::thread& thread : threads_) thread.join();
   // Only detached jobs remain.
@@ -124,26 +152,33 @@ void ThreadExecutor::enqueue_job(BackgroundJob& job) {
   const ThreadPool pool_id = job.pool;
   Pool& pool = state_->pools[to_underlying(pool_id)];
   bool needs_thread = false;
-  bool needs_wake_up = false;
+  WorkerSignal* signal = nullptr;
   {
     const std::lock_guard lock(state_->mutex);
-    needs_wake_up = pool.sleeping_count > 0;
-    if (needs_wake_up) --pool.sleeping_count;
+    const auto sleeping = std::ranges::find_if(pool.signals, &WorkerSignal::is_sleeping);
+    if (sleeping != pool.signals.end()) {
+      signal = &*sleeping;
+      signal->is_sleeping = false;
+    }
     pool.queues[is_ordered(pool_id) ? WorkClass::point : job.waiter.context.work_class].push_back(
         job);
     needs_thread = pool.lacks_thread(get_max_thread_count(pool_id));
   }
-  if (needs_wake_up) ::sem_post(&pool.wake_ups);
+  if (signal != nullptr) signal->post();
   if (needs_thread && !add_thread(pool_id) && tasks_.get_task_count() == 0) {
     tasks_.spawn(retry_thread_creation());
   }
 }
 
 bool ThreadExecutor::add_thread(ThreadPool pool_id) {
-  std::optional<std::thread> thread =
-      start_thread([state = state_, pool_id] { run_worker(state, pool_id); });
+  Pool& pool = state_->pools[to_underlying(pool_id)];
+  if (const std::lock_guard lock(state_->mutex); pool.signals.size() == pool.thread_count) {
+    pool.signals.emplace_back();
+  }
+  std::optional<std::thread> thread = start_thread(
+      [state = state_, pool_id, index = pool.thread_count] { run_worker(state, pool_id, index); });
   if (!thread) return false;
-  ++state_->pools[to_underlying(pool_id)].thread_count;
+  ++pool.thread_count;
   if (pool_id == ThreadPool::resolver) {
     thread->detach();
   } else {
@@ -178,20 +213,26 @@ void ThreadExecutor::detach_job(std::unique_ptr<BackgroundJob> job) {
   }
 }
 
-void ThreadExecutor::run_worker(const std::shared_ptr<State>& state, ThreadPool pool_id) {
+void ThreadExecutor::run_worker(const std::shared_ptr<State>& state, ThreadPool pool_id,
+                                std::size_t thread_index) {
   constexpr const char* thread_names[thread_pool_count] = {
       "log", "storage", "bulk", "read", "compute", "scan", "maintenance", "resolver"};
   ::pthread_setname_np(::pthread_self(), thread_names[to_underlying(pool_id)]);
   if (pool_id != ThreadPool::log && pool_id != ThreadPool::read) mark_thread_as_background();
-  if (pool_id == ThreadPool::compute || pool_id == ThreadPool::scan) reduce_thread_weight();
+  if (pool_id == ThreadPool::compute || pool_id == ThreadPool::scan) {
+    reduce_thread_weight();
+  } else if (thread_index >= max_caching_thread_count) {
+    thread_cache_control.disable_cache();
+  }
   const SignalStack signal_stack;
   Pool& pool = state->pools[to_underlying(pool_id)];
   std::unique_lock lock(state->mutex);
+  WorkerSignal& signal = pool.signals[thread_index];
   while (true) {
     while (!state->is_stopping && !pool.find_next_class()) {
-      ++pool.sleeping_count;
+      signal.is_sleeping = true;
       lock.unlock();
-      while (::sem_wait(&pool.wake_ups) != 0) CHECK(errno == EINTR);
+      signal.wait();
       lock.lock();
     }
     if (state->is_stopping) return;

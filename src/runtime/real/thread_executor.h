@@ -27,7 +27,8 @@ class ThreadExecutor final : public Executor, Pollable {
   // Shared with the threads, because those of the resolver pool may outlive the executor.
   struct State;
 
-  static void run_worker(const std::shared_ptr<State>& state, ThreadPool pool_id);
+  static void run_worker(const std::shared_ptr<State>& state, ThreadPool pool_id,
+                         std::size_t thread_index);
   std::size_t get_max_thread_count(ThreadPool pool) const;
   void enqueue_job(BackgroundJob& job);
   // Returns false if the system refuses.

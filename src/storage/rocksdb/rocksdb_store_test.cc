@@ -1,5 +1,5 @@
-#include <filesystem>
 #include <deque>
+#include <filesystem>
 #include <random>
 #include <thread>
 

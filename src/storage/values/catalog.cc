@@ -32,7 +32,8 @@ std::string encode_file_entry(const ValueFile& file) {
   append_little_endian(bytes, file.file_bytes);
   append_little_endian(bytes, file.record_count);
   append_little_endian(bytes, file.index_bytes);
-  append_little_endian(bytes, file.get_dictionary() ? file.get_dictionary()->number : FileNumber{0});
+  append_little_endian(bytes,
+                       file.get_dictionary() ? file.get_dictionary()->number : FileNumber{0});
   append_little_endian(bytes, file.tier);
   return bytes;
 }

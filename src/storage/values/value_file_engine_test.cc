@@ -304,7 +304,8 @@ TEST(ValueFileEngineTest, ACheckpointSurvivesAPowerLoss) {
     host.prepare_collection();
     ASSERT_TRUE(host.engine->create_checkpoint("/checkpoint").ok());
     host.lose_power();
-    const Result<Model> content = scan_all(*(*host.open_directory("/checkpoint"))->create_snapshot());
+    const Result<Model> content =
+        scan_all(*(*host.open_directory("/checkpoint"))->create_snapshot());
     ASSERT_TRUE(content.ok()) << content.error().to_string();
     EXPECT_EQ(*content, host.model);
   }
