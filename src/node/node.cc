@@ -123,11 +123,11 @@ Status Node::start_member() {
   // A shard loads its catalog and its transactions at the start, and the config service everything.
   store_options.startup_key_tags = "ct";
   if (settings_.role != Role::shard) store_options.min_file_value_bytes = UINT64_MAX;
-  ASSIGN_OR_RETURN(store_,
-                   storage::Store::open(runtime_, settings_.data_directory + "/store",
-                                        std::move(engine_factory_), store_options,
-                                        replication::make_log_check(runtime_.get_file_system(),
-                                                                    make_replication_options())));
+  ASSIGN_OR_RETURN(
+      store_,
+      storage::Store::open(
+          runtime_, settings_.data_directory + "/store", std::move(engine_factory_), store_options,
+          replication::make_log_check(runtime_.get_file_system(), make_replication_options())));
   store_->set_version_source([this] { return directory_cluster_.version; });
   if (settings_.role == Role::shard) {
     shard::Options options = settings_.shard;

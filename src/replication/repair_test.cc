@@ -265,7 +265,8 @@ TEST_F(RepairTest, StoreThatDoesNotOpenIsMergedFromDamagedPeers) {
 }
 
 TEST(ValueFileRepairTest, MembersThatStartWithDifferentLostFilesRepairOneAnother) {
-  TestSet set(make_small_log_options(), 1, {.min_file_value_bytes = 500, .max_value_file_bytes = 1});
+  TestSet set(make_small_log_options(), 1,
+              {.min_file_value_bytes = 500, .max_value_file_bytes = 1});
   set.write_commands(100, 1000);
   set.wait_until_converged();
   set.get_world().run_for(1s);

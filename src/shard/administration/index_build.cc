@@ -126,12 +126,14 @@ class IndexBuild {
       cursor.set_position(collection->record.index_build_position());
     }
     const std::vector<Index> indexes = get_building_indexes(*collection);
-    const std::uint64_t sort_bytes = std::min(
-        context_.options.index_sort_bytes, std::max(context_.store.get_cache_bytes() / 16, mebibyte));
+    const std::uint64_t sort_bytes =
+        std::min(context_.options.index_sort_bytes,
+                 std::max(context_.store.get_cache_bytes() / 16, mebibyte));
     // The entries, the spare capacity and the references of their buffer, and their write-back's
     // list.
     const auto charge = context_.store.charge_memory(4 * sort_bytes);
-    const auto collector = std::make_shared<EntryCollector>(cursor.get_schema(), indexes, sort_bytes);
+    const auto collector =
+        std::make_shared<EntryCollector>(cursor.get_schema(), indexes, sort_bytes);
     const MatchBatch::Consumer consume = std::bind_front(&EntryCollector::add_document, collector);
     const WriteBatch::Step checkpoint = [&] { return stage_position(cursor.get_position()); };
     std::uint64_t checkpoint_count = 0;
