@@ -131,7 +131,9 @@ async function measureEpilogue(shard, shipments) {
       (1000 * (last('timeMs') - first('timeMs'))) / members.length / count;
     figures[`${step}, CPU`] = (1000 * (last('cpuMs') - first('cpuMs'))) / count;
   }
-  const peaks = (await shard.getMembers('shard0')).map(({ pid }) => readResidentBytes(pid, 'VmHWM'));
+  const peaks = (await shard.getMembers('shard0')).map(({ pid }) =>
+    readResidentBytes(pid, 'VmHWM'),
+  );
   return { ...figures, 'Peak resident MiB': Math.max(...peaks) / 2 ** 20 };
 }
 
