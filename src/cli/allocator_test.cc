@@ -49,6 +49,11 @@ TEST(Allocator, ReturnsFreedPagesAboveTheLimit) {
   EXPECT_EXIT(free_beyond_limit(), testing::ExitedWithCode(0), "");
 }
 
+Task<bool> run_read_job(Runtime& runtime, std::function<void()> job) {
+  co_await run_in_background(runtime, ThreadPool::read, std::move(job));
+  co_return true;
+}
+
 [[noreturn]] void use_blocks_on_every_read_thread() {
   configure_allocator();
   constexpr int thread_count = 32;
@@ -62,16 +67,12 @@ TEST(Allocator, ReturnsFreedPagesAboveTheLimit) {
       const std::vector<std::string> blocks(256, std::string(size - 1, 'x'));
     }
   };
-  const auto run_job = [&]() -> Task<> {
-    co_await run_in_background(runtime, ThreadPool::read, use_blocks);
-  };
-  const auto run_jobs = [&]() -> Task<> {
-    TaskGroup jobs(runtime);
-    for (int count = 0; count < thread_count; ++count) jobs.spawn(run_job());
-    co_await jobs.wait_until_empty();
-  };
+  std::vector<Task<bool>> jobs;
+  jobs.reserve(thread_count);
+  for (int count = 0; count < thread_count; ++count)
+    jobs.push_back(run_read_job(runtime, use_blocks));
   const std::uint64_t initial_bytes = measure_anonymous_bytes();
-  runtime.run_task(run_jobs());
+  runtime.run_task(when_all(runtime, std::move(jobs)));
   const std::uint64_t final_bytes = measure_anonymous_bytes();
   CHECK(final_bytes < initial_bytes + 48 * mebibyte, "{} bytes grew to {}", initial_bytes,
         final_bytes);
