@@ -30,6 +30,7 @@ waybill_external(absl ARCHIVES absl_raw_hash_set absl_hash absl_city absl_low_le
 waybill_external(bson ARCHIVES bson-static-1.0 DEFINITIONS BSON_STATIC
   INCLUDES ${WAYBILL_BSON_INCLUDE})
 waybill_external(decimal ARCHIVES bidgcc000)
+waybill_external(icu ARCHIVES icui18n icuuc icudata DEFINITIONS U_STATIC_IMPLEMENTATION)
 waybill_external(idn ARCHIVES idn)
 waybill_external(jemalloc ARCHIVES jemalloc_pic)
 waybill_external(openssl ARCHIVES ssl crypto)

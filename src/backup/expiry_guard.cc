@@ -13,9 +13,10 @@ Result<ExpiryGuard> ExpiryGuard::create(const routing::CollectionMetadata& metad
                                         HybridTime now) {
   ASSIGN_OR_RETURN(const auto schema, shard::Schema::compile(metadata));
   ExpiryGuard guard;
-  for (const std::string& filter :
+  for (const auto& [filter, collation] :
        schema->indexes.get_expiry_filters(to_milliseconds(get_seconds(now) * 1s))) {
-    ASSIGN_OR_RETURN(guard.matchers_.emplace_back(), query::Matcher::compile(DocumentView(filter)));
+    ASSIGN_OR_RETURN(guard.matchers_.emplace_back(),
+                     query::Matcher::compile(DocumentView(filter), {.collation = collation}));
   }
   return guard;
 }

@@ -60,6 +60,22 @@ std::vector<std::string> choose_part_bounds(const CollectionBackup& backup,
   return bounds;
 }
 
+// A restore builds every index, so it does not matter which version of ICU built the original.
+Status update_collation_versions(routing::CollectionMetadata& metadata) {
+  using document::DocumentView;
+  ASSIGN_OR_RETURN(const auto collation,
+                   document::Collation::parse(DocumentView(metadata.collation())));
+  metadata.set_collation(collation.format_specification());
+  for (routing::IndexDefinition& definition : *metadata.mutable_indexes()) {
+    const DocumentView specification(definition.specification());
+    ASSIGN_OR_RETURN(auto index, query::IndexSpecification::parse(specification));
+    if (index.check_collation_version().ok()) continue;
+    ASSIGN_OR_RETURN(index, index.replace_collation(specification.get("collation").as_document()));
+    definition.set_specification(index.document);
+  }
+  return {};
+}
+
 // Restores one collection: creates it, places its empty ranges, loads it and builds its indexes.
 class CollectionRestore {
  public:
@@ -79,6 +95,7 @@ class CollectionRestore {
   Task<Status> run_steps(const std::string& directory, RestoreRecord::Collection& record,
                          const std::function<Task<Status>()>& save, Progress& progress) {
     const bool is_resumed = record.incarnation() != 0;
+    CO_RETURN_IF_ERROR(update_collation_versions(metadata_));
     progress.step = "creating " + metadata_.name();
     if (!is_resumed) {
       CO_RETURN_IF_ERROR(co_await save());
@@ -117,6 +134,7 @@ class CollectionRestore {
     if (!metadata_.is_sharded()) {
       messages::CreateCollectionRequest request;
       request.set_name(metadata_.name());
+      request.set_collation(metadata_.collation());
       *request.mutable_origin() = origin_;
       co_return co_await run_command(cluster_, methods::create_collection, request);
     }
@@ -124,6 +142,7 @@ class CollectionRestore {
     request.set_name(metadata_.name());
     *request.mutable_origin() = origin_;
     request.set_shard_key(metadata_.shard_key());
+    request.set_collation(metadata_.collation());
     request.set_is_unique(messages::enforces_unique_shard_key(metadata_));
     const auto pattern =
         document::ShardKeyPattern::parse(document::DocumentView(metadata_.shard_key()));

@@ -1,1 +1,1 @@
-waybill_library(document DEPENDS base LINKS external::bson external::decimal)
+waybill_library(document DEPENDS base LINKS external::bson external::decimal external::icu)

@@ -40,14 +40,15 @@ int compare_numbers(ValueView left, ValueView right) {
   return compare_ordered(to_long_double(left), to_long_double(right));
 }
 
-int compare_containers(DocumentView left, DocumentView right, bool compares_names) {
+int compare_containers(DocumentView left, DocumentView right, bool compares_names,
+                       Collation collation) {
   auto left_field = left.begin();
   auto right_field = right.begin();
   for (; left_field != left.end() && right_field != right.end(); ++left_field, ++right_field) {
     int order = compare_ordered(get_type_rank(left_field->value.type()),
                                 get_type_rank(right_field->value.type()));
     if (order == 0 && compares_names) order = compare_ordered(left_field->name, right_field->name);
-    if (order == 0) order = compare_values(left_field->value, right_field->value);
+    if (order == 0) order = compare_values(left_field->value, right_field->value, collation);
     if (order != 0) return order;
   }
   return compare_ordered(left_field != left.end(), right_field != right.end());
@@ -57,7 +58,7 @@ int compare_code_with_scope(ValueView left, ValueView right) {
   const CodeWithScope left_parts = split_code_with_scope(left);
   const CodeWithScope right_parts = split_code_with_scope(right);
   const int order = compare_ordered(left_parts.code, right_parts.code);
-  return order != 0 ? order : compare_containers(left_parts.scope, right_parts.scope, true);
+  return order != 0 ? order : compare_containers(left_parts.scope, right_parts.scope, true, {});
 }
 
 }  // namespace
@@ -67,18 +68,22 @@ bool is_nan(ValueView value) {
   return value.type() == BsonType::decimal128 && Decimal::from_number(value).is_nan();
 }
 
-int compare_values(ValueView left, ValueView right) {
+int compare_values(ValueView left, ValueView right, Collation collation) {
   const TypeRank rank = get_type_rank(left.type());
   if (const int order = compare_ordered(rank, get_type_rank(right.type()))) return order;
   switch (rank) {
     case TypeRank::number:
       return compare_numbers(left, right);
     case TypeRank::string:
+      if (!collation.is_simple())
+        return collation.compare_strings(left.as_string(), right.as_string());
+      [[fallthrough]];
     case TypeRank::code:
       return compare_ordered(left.as_string(), right.as_string());
     case TypeRank::document:
     case TypeRank::array:
-      return compare_containers(left.as_document(), right.as_document(), left.is_document());
+      return compare_containers(left.as_document(), right.as_document(), left.is_document(),
+                                collation);
     case TypeRank::date:
       return compare_ordered(left.as_date(), right.as_date());
     case TypeRank::timestamp:

@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "document/bson.h"
+#include "document/collation.h"
 
 namespace waybill::document {
 
@@ -75,17 +76,22 @@ constexpr TypeRank get_type_rank(BsonType type) {
 bool is_nan(ValueView value);
 
 // MongoDB's total order. Returns -1, 0 or 1. NaN equals NaN and is less than every other number.
-int compare_values(ValueView left, ValueView right);
+int compare_values(ValueView left, ValueView right, Collation collation = {});
 
-inline bool are_values_equal(ValueView left, ValueView right) {
-  if (left.type() == right.type() && (left.is_string() || left.is_integer())) {
+inline bool are_values_equal(ValueView left, ValueView right, Collation collation = {}) {
+  if (left.type() == right.type() &&
+      (left.is_integer() || (left.is_string() && collation.is_simple()))) {
     return left.payload() == right.payload();
   }
-  return compare_values(left, right) == 0;
+  return compare_values(left, right, collation) == 0;
 }
 
 struct ValueLess {
-  bool operator()(ValueView left, ValueView right) const { return compare_values(left, right) < 0; }
+  bool operator()(ValueView left, ValueView right) const {
+    return compare_values(left, right, collation) < 0;
+  }
+
+  Collation collation;
 };
 
 }  // namespace waybill::document

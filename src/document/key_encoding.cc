@@ -30,34 +30,38 @@ void append_text(std::string& key, std::string_view text) {
   key.push_back(terminator);
 }
 
-void append_payload(std::string& key, ValueView value);
+void append_payload(std::string& key, ValueView value, Collation collation);
 
-void append_container(std::string& key, DocumentView container, bool has_names) {
+void append_container(std::string& key, DocumentView container, bool has_names,
+                      Collation collation) {
   for (const auto& [name, value] : container) {
     key.push_back(static_cast<char>(get_type_rank(value.type())));
     if (has_names) append_text(key, name);
-    append_payload(key, value);
+    append_payload(key, value, collation);
   }
   key.push_back(terminator);
 }
 
-void append_payload(std::string& key, ValueView value) {
+void append_payload(std::string& key, ValueView value, Collation collation) {
   switch (get_type_rank(value.type())) {
     case TypeRank::number:
       return append_number_key(key, value);
     case TypeRank::string:
+      if (!collation.is_simple())
+        return append_text(key, collation.make_sort_key(value.as_string()));
+      [[fallthrough]];
     case TypeRank::code:
       return append_text(key, value.as_string());
     case TypeRank::document:
     case TypeRank::array:
-      return append_container(key, value.as_document(), value.is_document());
+      return append_container(key, value.as_document(), value.is_document(), collation);
     case TypeRank::date:
       return append_big_endian(key, value.as_timestamp() ^ sign_bit);
     case TypeRank::timestamp:
       return append_big_endian(key, value.as_timestamp());
     case TypeRank::code_with_scope:
       append_text(key, split_code_with_scope(value).code);
-      return append_container(key, split_code_with_scope(value).scope, true);
+      return append_container(key, split_code_with_scope(value).scope, true, {});
     case TypeRank::binary:
     case TypeRank::db_pointer:
       append_big_endian(key, static_cast<std::uint32_t>(value.payload().size()));
@@ -197,19 +201,19 @@ void append_escaped_text(std::string& key, std::string_view text) {
   }
 }
 
-void append_key(std::string& key, ValueView value, Direction direction) {
+void append_key(std::string& key, ValueView value, Direction direction, Collation collation) {
   const std::size_t start = key.size();
   key.push_back(static_cast<char>(get_type_rank(value.type())));
-  append_payload(key, value);
+  append_payload(key, value, collation);
   if (direction == Direction::ascending) return;
   for (std::size_t index = start; index < key.size(); ++index) {
     key[index] = static_cast<char>(~key[index]);
   }
 }
 
-std::string encode_key(ValueView value) {
+std::string encode_key(ValueView value, Collation collation) {
   std::string key;
-  append_key(key, value);
+  append_key(key, value, Direction::ascending, collation);
   return key;
 }
 

@@ -12,14 +12,17 @@
 
 #include "base/result.h"
 #include "document/bson.h"
+#include "document/collation.h"
 #include "document/value.h"
 
 namespace waybill::document {
 
 enum class Direction : std::uint8_t { ascending, descending };
 
-void append_key(std::string& key, ValueView value, Direction direction = Direction::ascending);
-std::string encode_key(ValueView value);
+// Under a collation, sort keys replace the strings, so consume_key does not return the original.
+void append_key(std::string& key, ValueView value, Direction direction = Direction::ascending,
+                Collation collation = {});
+std::string encode_key(ValueView value, Collation collation = {});
 
 // Appends the bytes that follow the TypeRank in the encoding of every string that starts with
 // `text`.
@@ -31,6 +34,8 @@ Result<Value> consume_key(std::string_view& key);
 
 // The hash of hashed keys. Equal values have equal hashes. Stable across releases.
 std::int64_t hash_encoded_value(std::string_view key);
-inline std::int64_t hash_value(ValueView value) { return hash_encoded_value(encode_key(value)); }
+inline std::int64_t hash_value(ValueView value, Collation collation = {}) {
+  return hash_encoded_value(encode_key(value, collation));
+}
 
 }  // namespace waybill::document

@@ -14,7 +14,9 @@ CollectionReference make_reference(const routing::CollectionMetadata& metadata) 
 
 Result<std::vector<query::IndexSpecification>> parse_indexes(
     const routing::CollectionMetadata& metadata) {
-  std::vector<query::IndexSpecification> indexes{query::make_id_index()};
+  const document::DocumentView collation(metadata.collation());
+  RETURN_IF_ERROR(document::Collation::parse(collation));
+  std::vector<query::IndexSpecification> indexes{query::make_id_index(collation)};
   for (const routing::IndexDefinition& definition : metadata.indexes()) {
     ASSIGN_OR_RETURN(auto index, query::IndexSpecification::parse(
                                      document::DocumentView(definition.specification())));

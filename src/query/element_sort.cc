@@ -27,18 +27,19 @@ ValueView get_sort_value(ValueView element, std::string_view path) {
   return value.is_missing() ? document::null_value : value;
 }
 
-int compare_elements(ValueView sort, ValueView left, ValueView right) {
+int compare_elements(ValueView sort, ValueView left, ValueView right, Collation collation) {
   const auto apply_direction = [](ValueView direction, int order) {
     return direction.to_double() < 0 ? -order : order;
   };
-  if (!sort.is_document()) return apply_direction(sort, document::compare_values(left, right));
+  if (!sort.is_document())
+    return apply_direction(sort, document::compare_values(left, right, collation));
   for (const Field& field : sort.as_document()) {
     // The iterator has searched for the end of the name.
     std::int64_t& remaining_steps = WorkBudget::get_remaining().match_steps;
     remaining_steps -= static_cast<std::int64_t>(field.name.size() / WorkBudget::bytes_per_step);
     if (remaining_steps < 0) break;
     if (const int order = document::compare_values(get_sort_value(left, field.name),
-                                                   get_sort_value(right, field.name))) {
+                                                   get_sort_value(right, field.name), collation)) {
       return apply_direction(field.value, order);
     }
   }
@@ -60,11 +61,11 @@ bool is_valid_element_sort(ValueView sort) {
 
 // MongoDB leaves equal elements in the order that std::sort gives them. That needs several times as
 // many comparisons on a nearly sorted array, so it compares ranks, which a merge sort computes.
-void sort_elements(ValueView sort, std::span<ValueView> elements) {
+void sort_elements(ValueView sort, std::span<ValueView> elements, Collation collation) {
   const auto precedes = [&](std::size_t left, std::size_t right) {
     // Past the limit all elements are equal, which ends the sort soon, and the caller fails.
     return --WorkBudget::get_remaining().match_steps >= 0 &&
-           compare_elements(sort, elements[left], elements[right]) < 0;
+           compare_elements(sort, elements[left], elements[right], collation) < 0;
   };
   std::vector<std::size_t> order(elements.size());
   std::iota(order.begin(), order.end(), 0);

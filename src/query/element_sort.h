@@ -12,6 +12,6 @@ namespace waybill::query {
 bool is_valid_element_sort(ValueView sort);
 
 // Requires a valid `sort`. The order is unspecified if the WorkBudget's match steps run out.
-void sort_elements(ValueView sort, std::span<ValueView> elements);
+void sort_elements(ValueView sort, std::span<ValueView> elements, Collation collation);
 
 }  // namespace waybill::query

@@ -38,13 +38,15 @@ void add_comparisons(const Expression& condition, std::vector<FieldComparison>& 
   // Keys and filters treat an absent field as null, and expressions as less than null.
   const ValueView value = constant.constant;
   if (value.is_missing() || value.type() == BsonType::undefined || value.is_array()) return;
-  comparisons.push_back({field.path, is_exchanged ? kinds->second : kinds->first, value});
+  comparisons.push_back(
+      {field.path, is_exchanged ? kinds->second : kinds->first, value, condition.collation});
 }
 
 }  // namespace
 
-ValueBounds FieldComparison::find_bounds() const {
-  const std::string key = document::encode_key(constant);
+ValueBounds FieldComparison::find_bounds(Collation key_collation) const {
+  if (collation != key_collation && Collation::affects_value(constant)) return {};
+  const std::string key = document::encode_key(constant, key_collation);
   if (kind == MatchKind::equal) return ValueBounds::from_points({key});
   // The key of an absent field can be on the other side of these.
   if (constant.is_null() || constant.type() == BsonType::min_key) return {};
@@ -69,7 +71,7 @@ std::string add_implied_equalities(DocumentView filter, const QueryContext& cont
   const std::size_t empty_size = extended.size();
   for (const MatchNode& predicate : get_conjuncts(*root)) {
     if (predicate.kind != MatchKind::expression) continue;
-    for (const auto& [path, kind, constant] :
+    for (const auto& [path, kind, constant, collation] :
          list_field_comparisons(*predicate.operands->expression)) {
       if (kind != MatchKind::equal ||
           extended.size() + constant.payload().size() > max_implied_bytes) {

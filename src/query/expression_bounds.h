@@ -17,9 +17,10 @@ struct FieldComparison {
   // Of the field with `constant`, in the order of expressions, which compares values of any types.
   MatchKind kind = MatchKind::equal;
   ValueView constant;
+  Collation collation;
 
   // Returns a superset of the field's values in the documents without an array on `path`.
-  ValueBounds find_bounds() const;
+  ValueBounds find_bounds(Collation key_collation) const;
 };
 
 // Returns comparisons that hold whenever `condition` is true. They point into it.

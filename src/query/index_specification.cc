@@ -87,6 +87,21 @@ Status parse_partial_filter(ValueView value, IndexSpecification& index) {
   return {};
 }
 
+Status parse_collation(ValueView value, IndexSpecification& index, document::Builder& normalized) {
+  if (!value.is_document())
+    return make_error(ErrorCode::type_mismatch, "The field 'collation' must be an object");
+  if (value.as_document().empty())
+    return make_error(ErrorCode::bad_value, "The field 'collation' cannot be an empty object");
+  ASSIGN_OR_RETURN(const Collation collation, Collation::parse(value.as_document()));
+  for (IndexField& field : index.fields) field.collation = collation;
+  index.has_collation_option = true;
+  if (collation.is_simple()) return {};
+  const bool is_current = document::check_collation_version(value.as_document()).ok();
+  const std::string specification = collation.format_specification();
+  normalized.append_value("collation", is_current ? DocumentView(specification).as_value() : value);
+  return {};
+}
+
 // Appends the option to `normalized`, or returns false if it is unknown.
 Result<bool> parse_option(const Field& option, IndexSpecification& index,
                           document::Builder& normalized) {
@@ -115,11 +130,13 @@ Result<bool> parse_option(const Field& option, IndexSpecification& index,
     // Dumps of old servers have them on any index, and MongoDB discards them too.
     if (!value.is_number())
       return make_error(ErrorCode::type_mismatch, "The field '{}' must be a number", name);
-  } else if (name == "dropDups" || (name == "collation" && is_simple_collation(value))) {
+  } else if (name == "collation") {
+    RETURN_IF_ERROR(parse_collation(value, index, normalized));
+  } else if (name == "dropDups") {
     // MongoDB ignores the obsolete dropDups too.
     return true;
-  } else if (name == "collation" || name == "storageEngine" || name == "wildcardProjection" ||
-             name == "clustered" || name == "prepareUnique") {
+  } else if (name == "storageEngine" || name == "wildcardProjection" || name == "clustered" ||
+             name == "prepareUnique") {
     return make_error(ErrorCode::not_implemented, "the index option {} is not supported", name);
   } else {
     return false;
@@ -218,12 +235,6 @@ IndexSpecification make_plain_index(DocumentView key, std::string_view name) {
 
 }  // namespace
 
-bool is_simple_collation(ValueView collation) {
-  if (!collation.is_document()) return false;
-  const ValueView locale = collation.as_document().get("locale");
-  return locale.is_string() && locale.as_string() == "simple";
-}
-
 Result<IndexSpecification> IndexSpecification::parse(DocumentView specification,
                                                      bool ignores_unknown_options) {
   RETURN_IF_ERROR(check_required_field(specification, "key", BsonType::document));
@@ -266,7 +277,24 @@ std::string IndexSpecification::replace_option(std::string_view option, ValueVie
   return builder.append_value(option, value).finish();
 }
 
-IndexSpecification make_id_index() { return make_shard_key_index(ShardKeyPattern()); }
+Status IndexSpecification::check_collation_version() const {
+  return document::check_collation_version(DocumentView(document).get("collation").as_document());
+}
+
+Result<IndexSpecification> IndexSpecification::replace_collation(DocumentView collation) const {
+  ASSIGN_OR_RETURN(const Collation parsed, Collation::parse(collation));
+  const std::string current = parsed.format_specification();
+  return parse(DocumentView(replace_option(
+      "collation", parsed.is_simple() ? ValueView() : DocumentView(current).as_value())));
+}
+
+IndexSpecification make_id_index(DocumentView collation) {
+  IndexSpecification index = make_shard_key_index(ShardKeyPattern());
+  if (collation.empty()) return index;
+  return IndexSpecification::parse(
+             DocumentView(index.replace_option("collation", collation.as_value())))
+      .value();
+}
 
 const IndexSpecification& get_id_order_index() {
   static const IndexSpecification index = make_plain_index(
@@ -292,6 +320,10 @@ Result<bool> check_new_index(const IndexSpecification& index,
                              std::span<const IndexSpecification> existing, bool is_restore) {
   const auto namesake = std::ranges::find(existing, index.name, &IndexSpecification::name);
   if (namesake != existing.end()) {
+    if (is_id_index(index) && index.fields != namesake->fields) {
+      return make_error(ErrorCode::bad_value,
+                        "The _id index must have the same collation as the collection");
+    }
     if (!has_same_signature(index, *namesake)) {
       return make_error(ErrorCode::index_key_specs_conflict,
                         "An existing index has the same name as the requested index: {}",
@@ -321,6 +353,12 @@ Status check_index_for_sharding(const IndexSpecification& index, const ShardKeyP
   const auto key_fields = pattern.get_fields();
   const auto mismatch = std::ranges::mismatch(key_fields, index.fields, {},
                                               &ShardKeyPattern::KeyField::path, &IndexField::path);
+  if (index.is_unique && !index.get_collation().is_simple()) {
+    return refuse_index(
+        "the unique index {} cannot have a collation in a sharded collection, because strings that "
+        "it treats as equal can be on different shards",
+        index.name);
+  }
   if (!index.is_unique || mismatch.in1 == key_fields.end()) return {};
   return refuse_index("cannot create unique index over {} with shard key pattern {}",
                       document::to_json(index.get_key_pattern()),
@@ -329,6 +367,7 @@ Status check_index_for_sharding(const IndexSpecification& index, const ShardKeyP
 
 bool needs_index_entries(const IndexSpecification& index, const ShardKeyPattern& pattern) {
   const auto key_fields = pattern.get_fields();
+  if (!index.get_collation().is_simple()) return true;
   if (is_id_index(index)) return key_fields.front().path != "_id" || key_fields.size() > 1;
   if (index.is_unique || index.is_sparse || !index.partial_filter.empty() ||
       index.fields.size() > key_fields.size()) {

@@ -21,13 +21,15 @@ struct IndexField {
   std::string path;
   document::Direction direction = document::Direction::ascending;
   bool is_hashed = false;
+  // Equal for all fields of an index.
+  Collation collation;
 
   bool operator==(const IndexField&) const = default;
 };
 
 // One element of createIndexes' `indexes`. Catalogs and messages store `document`.
 struct IndexSpecification {
-  // Refuses text, geospatial and wildcard keys, collation and unknown options by name.
+  // Refuses text, geospatial and wildcard keys, and unknown options by name.
   static Result<IndexSpecification> parse(DocumentView specification,
                                           bool ignores_unknown_options = false);
 
@@ -41,17 +43,23 @@ struct IndexSpecification {
   // Zero bytes unless the index is partial.
   std::string partial_filter;
   std::optional<std::int64_t> expire_after_seconds;
+  // The parsed document had a collation, even if that was the simple one.
+  bool has_collation_option = false;
 
+  Collation get_collation() const { return fields.front().collation; }
+  // Fails if the index has, or would have, the keys of another version of ICU.
+  Status check_collation_version() const;
+  // Returns this index with `collation`, which is BSON, in this binary's version.
+  Result<IndexSpecification> replace_collation(DocumentView collation) const;
   // Returns `document` with `value` for `option`, which a missing value removes.
   std::string replace_option(std::string_view option, ValueView value) const;
   DocumentView get_key_pattern() const { return DocumentView(document).get("key").as_document(); }
 };
 
-// Returns the specification of the index `_id_`, which every collection lists.
-IndexSpecification make_id_index();
+// Returns the specification of the index `_id_`, which every collection lists. Requires a valid
+// `collation`, which is the collection's default.
+IndexSpecification make_id_index(DocumentView collation = {});
 
-// True for {locale: "simple"}, the binary comparison of strings, which is the only one supported.
-bool is_simple_collation(ValueView collation);
 // Returns the specification that shardCollection adds for `pattern`, unless it is {_id: 1}.
 IndexSpecification make_shard_key_index(const document::ShardKeyPattern& pattern);
 
@@ -62,7 +70,8 @@ IndexSpecification make_shard_key_index(const document::ShardKeyPattern& pattern
 Result<bool> check_new_index(const IndexSpecification& index,
                              std::span<const IndexSpecification> existing, bool is_restore = false);
 
-// For a sharded collection: fails if `index` is unique and the shard key is not its prefix.
+// For a sharded collection: fails if `index` is unique, and has a collation or does not start with
+// the shard key.
 Status check_index_for_sharding(const IndexSpecification& index,
                                 const document::ShardKeyPattern& pattern);
 

@@ -21,7 +21,7 @@ TEST(IndexSpecificationTest, RefusesInvalidAndUnsupportedIndexes) {
            {"'key': {'a': 'text'}", 67},
            {"'key': {'a': 1, 'b': 1}, 'expireAfterSeconds': 1", 67},
            {"'key': {'a': 1}, 'partialFilterExpression': {'a': {'$ne': 1}}", 67},
-           {"'key': {'a': 1}, 'collation': {}", 238},
+           {"'key': {'a': 1}, 'collation': {}", 2},
            {"'key': {'a': 1}, 'unknown': 1", 197},
        }) {
     const Json specification(fmt::format("{{'name': 'i', {}}}", options));

@@ -164,21 +164,24 @@ KeySelection select_conjunction(const MatchNode& filter,
 }  // namespace
 
 std::optional<PointKey> select_point_key(DocumentView filter, const ShardKeyPattern& pattern,
-                                         std::string buffer) {
+                                         bool is_collated, std::string buffer) {
+  const auto fixes_key = [is_collated](ValueView operand) {
+    return !operand.is_missing() && !(is_collated && Collation::affects_value(operand));
+  };
   const std::span<const ShardKeyPattern::KeyField> fields = pattern.get_fields();
   PointKey point{.key = std::move(buffer), .is_document_key = pattern.includes_ranged_id()};
   std::size_t equality_count = 0;
   bool is_implied = false;
   for (std::size_t index = 0; index < fields.size(); ++index) {
     const ValueView operand = find_equality(filter, fields[index].path, is_implied);
-    if (operand.is_missing()) return std::nullopt;
+    if (!fixes_key(operand)) return std::nullopt;
     if (point.key.size() <= document::max_key_bytes)
       pattern.append_field_key(point.key, index, operand);
     if (!is_hashed_id(fields[index])) ++equality_count;
   }
   if (!point.is_document_key) {
     const ValueView id = find_equality(filter, "_id", is_implied);
-    point.is_document_key = !id.is_missing();
+    point.is_document_key = fixes_key(id);
     if (point.is_document_key) {
       document::append_key(point.key, id);
       ++equality_count;
@@ -193,8 +196,8 @@ std::optional<PointKey> select_point_key(DocumentView filter, const ShardKeyPatt
   return point;
 }
 
-KeySelection select_keys(DocumentView filter, const ShardKeyPattern& pattern) {
-  const Result<MatchNode> root = parse_filter_for_planning(filter);
+KeySelection select_keys(DocumentView filter, const ShardKeyPattern& pattern, Collation collation) {
+  const Result<MatchNode> root = parse_filter_for_planning(filter, collation);
   if (!root.ok()) return {.intervals = {KeyInterval()}};
   std::vector fields(pattern.get_fields().begin(), pattern.get_fields().end());
   if (!pattern.includes_ranged_id()) fields.push_back({"_id", false});

@@ -26,9 +26,10 @@ struct PointKey {
 
 // The fast path: returns the one key of a filter whose top-level equalities (a value, or $eq, also
 // inside $and) fix every field of the shard key. The key reuses the memory of the empty `buffer`.
+// With `is_collated`, an equality with a string fixes nothing, since keys hold the string's bytes.
 std::optional<PointKey> select_point_key(DocumentView filter,
                                          const document::ShardKeyPattern& pattern,
-                                         std::string buffer = {});
+                                         bool is_collated = false, std::string buffer = {});
 
 struct KeySelection {
   // An interval set in the space of document keys that holds every matching document. Empty if no
@@ -45,6 +46,7 @@ struct KeySelection {
 };
 
 // The general case: equalities, $in, ranges, anchored regular expressions, $and and $or.
-KeySelection select_keys(DocumentView filter, const document::ShardKeyPattern& pattern);
+KeySelection select_keys(DocumentView filter, const document::ShardKeyPattern& pattern,
+                         Collation collation = {});
 
 }  // namespace waybill::query

@@ -58,7 +58,8 @@ Result<StagePointer> parse_stage(std::span<const Field> stages, const QueryConte
     return parse_group_stage(stage, context, resources);
   }
   if (name == "$bucketAuto") return parse_bucket_auto_stage(stage.value, context, resources);
-  if (name == merge_distinct_stage) return make_merge_distinct_stage(resources.memory_limit_bytes);
+  if (name == merge_distinct_stage)
+    return make_merge_distinct_stage(context.collation, resources.memory_limit_bytes);
   if (name == "$sort" || name == "$sample" || name == partial_sample_stage ||
       name == merge_samples_stage) {
     return parse_ordering_stage(stage, context, get_needed_count(stages.subspan(1)), resources);
@@ -128,7 +129,7 @@ Result<Pipeline> Pipeline::compile(DocumentView stages, const QueryContext& cont
   const WorkBudget budget;
   const std::int64_t regex_budget_bytes = WorkBudget::get_remaining().regex_bytes;
   RETURN_IF_ERROR(validate_variables(context));
-  ASSIGN_OR_RETURN(const std::string expanded, expand_stage_aliases(stages));
+  ASSIGN_OR_RETURN(const std::string expanded, expand_stage_aliases(stages, context.collation));
   ASSIGN_OR_RETURN(const std::vector<Field> fields, get_stage_fields(DocumentView(expanded)));
   std::vector<StagePointer> parsed;
   for (std::span remaining(fields); !remaining.empty(); remaining = remaining.subspan(1)) {

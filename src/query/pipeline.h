@@ -80,6 +80,9 @@ struct PipelinePlan {
 // caller's to remove first; other unsupported stages are refused by name.
 Result<PipelinePlan> split_pipeline(DocumentView stages, const QueryContext& context = {});
 
+// True for an error of split_pipeline that another collation may not give.
+bool depends_on_collation(const Error& error);
+
 // Plans the count command. The router's stages yield {n: <count>}, or nothing for a count of 0.
 PipelinePlan plan_count(DocumentView filter);
 

@@ -122,13 +122,19 @@ PipelinePlan plan_stages(std::span<const Field> stages) {
 
 Result<PipelinePlan> split_pipeline(DocumentView stages, const QueryContext& context) {
   RETURN_IF_ERROR(check_stages(stages, context));
-  ASSIGN_OR_RETURN(const std::string expanded, expand_stage_aliases(stages));
+  ASSIGN_OR_RETURN(const std::string expanded, expand_stage_aliases(stages, context.collation));
   ASSIGN_OR_RETURN(const std::vector<Field> fields, get_stage_fields(DocumentView(expanded)));
   const std::string reordered = reorder_stages(fields);
   ASSIGN_OR_RETURN(const std::vector<Field> ordered, get_stage_fields(DocumentView(reordered)));
   PipelinePlan plan = plan_stages(ordered);
   plan.reads_collection = !starts_with_documents(stages);
   return plan;
+}
+
+bool depends_on_collation(const Error& error) {
+  // Of the boundaries and the default of $bucket, and of a constant $switch without a true branch.
+  return error.code == ErrorCode{40194} || error.code == ErrorCode{40199} ||
+         error.code == ErrorCode{40066};
 }
 
 PipelinePlan plan_count(DocumentView filter) {

@@ -4,11 +4,13 @@
 
 #include "base/result.h"
 #include "document/bson.h"
+#include "document/collation.h"
 #include "document/value.h"
 
 namespace waybill::query {
 
 using document::BsonType;
+using document::Collation;
 using document::DocumentView;
 using document::Field;
 using document::Value;
@@ -33,6 +35,7 @@ struct QueryContext {
   bool repeats_random_values = false;
   // An expression of constants then fails only if it is evaluated, as in an update's pipeline.
   bool defers_constant_errors = false;
+  Collation collation;
 };
 
 // The most paths of one update or projection.

@@ -28,8 +28,9 @@ Status check_natural_order(DocumentView specification) {
 
 }  // namespace
 
-Result<Sort> Sort::compile(DocumentView specification) {
+Result<Sort> Sort::compile(DocumentView specification, Collation collation) {
   Sort sort;
+  sort.collation_ = collation;
   if (!specification.get("$natural").is_missing()) {
     RETURN_IF_ERROR(check_natural_order(specification));
     return sort;
@@ -72,7 +73,8 @@ Result<std::string> Sort::get_sort_key(DocumentView document) const {
   std::string key;
   for (const auto* cell = values->cells.begin(); cell != values->cells.end(); key.clear()) {
     for (const SortField& field : fields_) {
-      document::append_key(key, cell->is_missing() ? document::null_value : *cell, field.direction);
+      document::append_key(key, cell->is_missing() ? document::null_value : *cell, field.direction,
+                           collation_);
       ++cell;
       // The paths of several fields can lead into one large value.
       if (key.size() > default_pipeline_memory_bytes) {
@@ -92,6 +94,7 @@ Result<std::string> Sort::get_sort_key(DocumentView document) const {
 std::optional<Direction> Sort::get_scan_direction(const document::ShardKeyPattern& pattern,
                                                   std::size_t fixed_field_count) const {
   if (fields_.empty()) return Direction::ascending;
+  if (!collation_.is_simple()) return std::nullopt;
   const auto key_fields = pattern.get_fields();
   const std::size_t key_field_count = key_fields.size() + (pattern.includes_ranged_id() ? 0 : 1);
   // A document key is unique, so sort fields after its last one cannot change the order.

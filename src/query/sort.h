@@ -22,10 +22,11 @@ class Sort {
 
   // No order. {$natural: 1} has no fields either; it asks for a scan in key order.
   Sort() = default;
-  static Result<Sort> compile(DocumentView specification);
+  static Result<Sort> compile(DocumentView specification, Collation collation = {});
 
   bool empty() const { return fields_.empty(); }
   std::span<const SortField> get_fields() const { return fields_; }
+  Collation get_collation() const { return collation_; }
 
   // Returns bytes whose ascending order is this sort's order. No sort key is a prefix of another,
   // so a document key may be appended to break ties.
@@ -38,6 +39,7 @@ class Sort {
 
  private:
   std::vector<SortField> fields_;
+  Collation collation_;
 };
 
 }  // namespace waybill::query

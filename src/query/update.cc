@@ -162,8 +162,9 @@ Result<Update> Update::compile(const UpdateStatement& statement, const QueryCont
   } else if (is_replacement_update(statement.update)) {
     program->form = Form::replacement;
   } else {
-    ASSIGN_OR_RETURN(program->tree, parse_update_operators(program->update,
-                                                           copy_document(statement.array_filters)));
+    ASSIGN_OR_RETURN(program->tree,
+                     parse_update_operators(program->update, copy_document(statement.array_filters),
+                                            context.collation));
     program->can_exceed_depth = get_written_depth(program->tree.root) >= document::max_stored_depth;
     if (program->tree.has_positional_operator) {
       ASSIGN_OR_RETURN(program->matcher, Matcher::compile(statement.filter, context));

@@ -57,9 +57,17 @@ std::string invert_boundary(const std::string& boundary) {
   return get_prefix_successor(complement_bytes(boundary));
 }
 
-ValueBounds get_range_bounds(MatchKind kind, ValueView operand) {
+// False if the predicate compares strings in another order than the keys have.
+bool has_comparable_operands(const MatchNode& predicate, Collation key_collation) {
+  if (predicate.collation == key_collation) return true;
+  return !Collation::affects_value(predicate.operand) &&
+         (predicate.kind != MatchKind::in ||
+          std::ranges::none_of(predicate.operands->values, Collation::affects_value));
+}
+
+ValueBounds get_range_bounds(MatchKind kind, ValueView operand, Collation collation) {
   const bool is_inclusive = kind == MatchKind::less_or_equal || kind == MatchKind::greater_or_equal;
-  const KeyInterval equal = get_prefix_range(encode_key(operand));
+  const KeyInterval equal = get_prefix_range(encode_key(operand, collation));
   if (operand.is_null() || document::is_nan(operand)) {
     return ValueBounds::from_points(is_inclusive ? std::vector{equal.min}
                                                  : std::vector<std::string>());
@@ -80,12 +88,14 @@ ValueBounds get_range_bounds(MatchKind kind, ValueView operand) {
   return ValueBounds::from_intervals({range});
 }
 
-void add_regex_intervals(const Regex& regex, bool reads_escapes,
+void add_regex_intervals(const Regex& regex, Collation key_collation, bool reads_escapes,
                          std::vector<KeyInterval>& intervals) {
   std::string prefix = get_rank_prefix(TypeRank::string);
-  document::append_escaped_text(
-      prefix,
-      get_regex_prefix(regex.get_pattern(), regex.get_options(), reads_escapes).value_or(""));
+  if (key_collation.is_simple()) {
+    document::append_escaped_text(
+        prefix,
+        get_regex_prefix(regex.get_pattern(), regex.get_options(), reads_escapes).value_or(""));
+  }
   intervals.push_back(get_prefix_range(prefix));
   intervals.push_back(get_prefix_range(get_rank_prefix(TypeRank::regex)));
 }
@@ -116,16 +126,18 @@ ValueBounds ValueBounds::from_intervals(std::vector<KeyInterval> intervals) {
   return bounds;
 }
 
-std::optional<ValueBounds> ValueBounds::find_exact(const MatchNode& predicate) {
-  if (predicate.operand.is_array()) return std::nullopt;
+std::optional<ValueBounds> ValueBounds::find_exact(const MatchNode& predicate,
+                                                   Collation key_collation) {
+  if (predicate.operand.is_array() || !has_comparable_operands(predicate, key_collation))
+    return std::nullopt;
   switch (predicate.kind) {
     case MatchKind::equal:
-      return from_points({encode_key(predicate.operand)});
+      return from_points({encode_key(predicate.operand, key_collation)});
     case MatchKind::less:
     case MatchKind::less_or_equal:
     case MatchKind::greater:
     case MatchKind::greater_or_equal:
-      return get_range_bounds(predicate.kind, predicate.operand);
+      return get_range_bounds(predicate.kind, predicate.operand, key_collation);
     case MatchKind::in: {
       const MatchOperands& operands = *predicate.operands;
       if (!operands.regexes.empty() || std::ranges::any_of(operands.values, &ValueView::is_array)) {
@@ -133,7 +145,8 @@ std::optional<ValueBounds> ValueBounds::find_exact(const MatchNode& predicate) {
       }
       std::vector<std::string> points;
       points.reserve(operands.values.size());
-      std::ranges::transform(operands.values, std::back_inserter(points), encode_key);
+      for (const ValueView value : operands.values)
+        points.push_back(encode_key(value, key_collation));
       return from_points(std::move(points));
     }
     default:
@@ -141,17 +154,20 @@ std::optional<ValueBounds> ValueBounds::find_exact(const MatchNode& predicate) {
   }
 }
 
-ValueBounds ValueBounds::find_superset(const MatchNode& predicate, bool reads_escapes) {
-  if (std::optional<ValueBounds> exact = find_exact(predicate)) return *std::move(exact);
+ValueBounds ValueBounds::find_superset(const MatchNode& predicate, Collation key_collation,
+                                       bool reads_escapes) {
+  if (std::optional<ValueBounds> exact = find_exact(predicate, key_collation))
+    return *std::move(exact);
+  if (!has_comparable_operands(predicate, key_collation)) return {};
   if (predicate.kind != MatchKind::regex && predicate.kind != MatchKind::in) return {};
   std::vector<KeyInterval> intervals;
   for (const ValueView value : predicate.operands->values) {
     // A null also matches undefined, which only a list of points accounts for.
     if (value.is_array() || value.is_null()) return {};
-    intervals.push_back(get_prefix_range(encode_key(value)));
+    intervals.push_back(get_prefix_range(encode_key(value, key_collation)));
   }
   for (const Regex& regex : predicate.operands->regexes)
-    add_regex_intervals(regex, reads_escapes, intervals);
+    add_regex_intervals(regex, key_collation, reads_escapes, intervals);
   return from_intervals(std::move(intervals));
 }
 

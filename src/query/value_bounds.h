@@ -29,11 +29,13 @@ class ValueBounds {
   static ValueBounds from_intervals(std::vector<document::KeyInterval> intervals);
 
   // Returns exactly the values, other than arrays, that satisfy `predicate`, or nothing if they
-  // cannot be stated.
-  static std::optional<ValueBounds> find_exact(const MatchNode& predicate);
+  // cannot be stated. They are encoded with `key_collation`, which can differ from the predicate's.
+  static std::optional<ValueBounds> find_exact(const MatchNode& predicate,
+                                               Collation key_collation = {});
   // Like find_exact, but may include values that do not satisfy `predicate`.
   // See get_regex_prefix for `reads_escapes`.
-  static ValueBounds find_superset(const MatchNode& predicate, bool reads_escapes = true);
+  static ValueBounds find_superset(const MatchNode& predicate, Collation key_collation = {},
+                                   bool reads_escapes = true);
 
   bool is_unbounded() const;
   // True if the set is the finite list get_points().

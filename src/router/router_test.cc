@@ -417,7 +417,6 @@ TEST(RouterReadTest, RouterWithAnUnconfirmedClockRefusesNoTimeAsTooFarAhead) {
 TEST(RouterCommandTest, RefusesUnsupportedFeaturesByName) {
   ScriptedCluster cluster;
   const std::vector<std::pair<std::string, std::string>> cases = {
-      {"{'find': 'parcels', 'collation': {'locale': 'fr'}}", "find.collation"},
       {"{'find': 'parcels', 'tailable': true}", "find.tailable"},
       {"{'find': 'parcels', 'fliter': {}}", "find.fliter"},
       {"{'create': 'parcels', 'capped': true}", "create.capped"},

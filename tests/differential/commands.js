@@ -32,6 +32,8 @@ import {
  * @property {boolean} [isWrite] The collections are compared afterwards.
  * @property {boolean} [isUnordered] The order of the results is unspecified.
  * @property {boolean} [mergesNumbers] A result can stand for any of several equal numbers.
+ * @property {boolean} [mergesStrings] The same for strings that differ only in their case.
+ * @property {boolean} [hasTies] The results can be any of those with equal sort keys.
  * @property {boolean} [sortsFields] The order of fields is ignored. In MongoDB, a field that one
  *   stage removes and a later stage sets returns to its old position.
  * @property {boolean} [isIndexBuild] Either a duplicate key or parallel arrays can be found first.
@@ -71,7 +73,7 @@ function generateTiedSort(random) {
     sort: { [field]: random.choose([1, -1]) },
     limit: random.drawInteger(4),
   };
-  return { name: 'find', fields: { ...fields, projection: { _id: 0, [field]: 1 } } };
+  return { name: 'find', fields: { ...fields, projection: { _id: 0, [field]: 1 } }, hasTies: true };
 }
 
 /**

@@ -7,7 +7,7 @@ const comparedFields = ['n', 'nModified', 'upserted', 'lastErrorObject', 'value'
 
 /**
  * @param {Decoded} value
- * @param {{mergesNumbers?: boolean, sortsFields?: boolean}} [options]
+ * @param {{mergesNumbers?: boolean, mergesStrings?: boolean, sortsFields?: boolean}} [options]
  * @returns {string}
  */
 export function formatValue(value, options = {}) {
@@ -17,6 +17,8 @@ export function formatValue(value, options = {}) {
     const fields = [...value].map(([name, item]) => `${name}: ${formatValue(item, options)}`);
     return `{${(options.sortsFields ? fields.sort() : fields).join(', ')}}`;
   }
+  if (options.mergesStrings && value.startsWith('string:'))
+    return value.toLowerCase().replaceAll('\\u0000', '');
   const number = options.mergesNumbers && /^(?:int|long|double|decimal):(.*)/.exec(value);
   return number ? `number:${(Number(number[1]) + 0).toPrecision(14)}` : value;
 }

@@ -19,7 +19,7 @@ const endSeed = firstSeed + Math.ceil(Number(options.commands) / commandsPerScen
 const documented = {};
 const totals = { commands: 0, successful_commands: 0, differences: 0, documented };
 
-const cluster = await startCluster({ shards: 2, routers: 1 });
+const cluster = await startCluster({ shards: 2, routers: 1, settings: { cache_bytes: '64MiB' } });
 const reference = await startReference();
 try {
   await reference.client.connect();

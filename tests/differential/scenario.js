@@ -1,6 +1,7 @@
 // One seed: a collection, its sharding, and a sequence of commands that both servers run.
 import { BSON } from 'mongodb';
 import { createShardedCollection } from '../harness/sharding.js';
+import { CollatedCommands } from './collations.js';
 import { generateCommand, generateIndex, generateInsert } from './commands.js';
 import { describeDifference, formatValue, hasError, hasUpserted } from './comparison.js';
 import { Connection, decodeValue } from './connection.js';
@@ -64,13 +65,24 @@ export class Scenario {
   async run() {
     const random = new Random(this.seed);
     const { key, middles } = layouts[this.seed % layouts.length];
+    const collated = this.seed % 3 === 0 ? new CollatedCommands(random, key) : null;
+    const collation = { locale: 'simple' };
     try {
+      if (collated?.isDefault)
+        await this.checkCommand(0, { name: 'create', fields: { collation: collated.collation } });
       if (key) {
-        await createShardedCollection(this.client, `${database}.${this.name}`, key, middles);
+        const options = { collation, ...(middles ? {} : { numInitialChunks: 4 }) };
+        await createShardedCollection(
+          this.client,
+          `${database}.${this.name}`,
+          key,
+          middles,
+          options,
+        );
       }
       if (key?.k === 1) {
         // shardCollection has created this index on Waybill, and a generated one can conflict with it.
-        const request = { createIndexes: this.name, indexes: [{ key, name: 'k_1' }] };
+        const request = { createIndexes: this.name, indexes: [{ key, name: 'k_1', collation }] };
         await this.reference.runCommand(makeReferenceRequest(request));
       }
       for (let step = 0; step < commandsPerScenario; step++) {
@@ -78,7 +90,7 @@ export class Scenario {
         if (step % 100 === 0) command = generateInsert(random, 30);
         if (step % 50 === 2 && this.seed % 2 === 0)
           command = generateIndex(random, Object.keys(key ?? {}));
-        await this.checkCommand(step, command);
+        await this.checkCommand(step, collated?.convertCommand(command) ?? command);
       }
       await Promise.all(
         [this.subject, this.reference].map((server) => server.runCommand({ drop: this.name })),
@@ -152,7 +164,11 @@ export class Scenario {
     const [actual, expected] = await Promise.all([
       this.subject.runCommand(request),
       this.#runReference(request),
-    ]);
+    ]).catch((error) => {
+      const server = this.reference.socket.closed ? 'MongoDB' : 'Waybill';
+      this.#recordDifference(step, request, `${server} did not answer`);
+      throw new Error(this.differences.at(-1), { cause: error });
+    });
     if (!hasError(expected)) this.successCount++;
     if (!tolerances.isWrite) {
       await this.#compareReplies(step, { request, actual, expected, tolerances });

@@ -198,6 +198,53 @@ test('each mode of $merge writes as in MongoDB', async () => {
   ]);
 });
 
+test('each option of a collation orders strings, and is checked, as in MongoDB', async () => {
+  const words = [
+    'a',
+    'A',
+    'á',
+    'a b',
+    'ab',
+    'a-c',
+    'ä',
+    'af',
+    'z',
+    'côte',
+    'coté',
+    '9',
+    '10',
+    'ch',
+  ];
+  const options = {
+    locale: ['sv', 'cs', 'da', 'fr_CA', 'de@collation=phonebook', 'en_US', 'simple', 'xx', '', 1],
+    strength: [1, 2, 4, 5, 0, 6, -1, 'a'],
+    caseLevel: [true, 1],
+    caseFirst: ['upper', 'lower', 'other', true],
+    numericOrdering: [true],
+    alternate: ['shifted', ''],
+    maxVariable: ['space'],
+    normalization: [true],
+    backwards: [true],
+    version: ['1.0', 1],
+    unknown: [1],
+  };
+  const collations = Object.entries(options).flatMap(([name, values]) =>
+    values.flatMap((value) =>
+      [{ locale: 'en' }, { locale: 'en', strength: 1, alternate: 'shifted' }].map((base) => ({
+        ...base,
+        [name]: value,
+      })),
+    ),
+  );
+  await compareCommands([
+    { insert: 'words', documents: words.map((word, _id) => ({ _id, word })) },
+    ...[...collations, {}, { strength: 1 }, 'en'].flatMap((collation) => [
+      { find: 'words', sort: { word: 1, _id: 1 }, collation },
+      { count: 'words', query: { word: { $lt: 'ab' } }, collation },
+    ]),
+  ]);
+});
+
 test('a malformed schema gets the same error code', async () => {
   const keywords =
     `type bsonType enum allOf anyOf oneOf not minimum exclusiveMinimum multipleOf minLength

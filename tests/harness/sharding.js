@@ -43,12 +43,12 @@ export function moveRange(client, namespace, { min, max }, toShard) {
  * @param {Document} key
  * @param {Document[]} [middles]
  */
-export async function createShardedCollection(client, namespace, key, middles = []) {
+export async function createShardedCollection(client, namespace, key, middles = [], options = {}) {
   const admin = client.db('admin');
   const [database, ...nameParts] = namespace.split('.');
   await admin.command({ balancerStop: 1 });
   await admin.command({ enableSharding: database });
-  await admin.command({ shardCollection: namespace, key });
+  await admin.command({ shardCollection: namespace, key, ...options });
   for (const middle of middles) await admin.command({ split: namespace, middle });
   const shards = await listShardNames(client);
   for (const [index, range] of (await listRanges(client, namespace)).entries()) {

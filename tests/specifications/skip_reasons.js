@@ -7,7 +7,6 @@ const unsupportedFeatures = Object.entries({
   showExpandedEvents: /"showExpandedEvents":true/,
   mapReduce: /"mapReduce"/,
   'client bulkWrite': /"clientBulkWrite"/,
-  collation: /"collation"/,
   $out: /"\$out"/,
   $listLocalSessions: /"\$listLocalSessions"/,
   'search indexes': /SearchIndex/,

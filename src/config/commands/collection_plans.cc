@@ -96,6 +96,12 @@ Status set_shard_key(const ShardKeyPattern& pattern, bool is_unique, CollectionM
       std::ranges::any_of(pattern.get_fields(), &ShardKeyPattern::KeyField::is_hashed)) {
     return make_error(ErrorCode::invalid_options, "a hashed shard key cannot be unique");
   }
+  if (!metadata.collation().empty() &&
+      !query::needs_index_entries(query::make_id_index(), pattern)) {
+    return make_error(ErrorCode::bad_value,
+                      "{} cannot be sharded by _id alone, because _id has its default collation",
+                      metadata.name());
+  }
   metadata.set_shard_key(std::string(pattern.get_document().bytes()));
   metadata.set_is_sharded(true);
   metadata.set_is_shard_key_unique(is_unique);
@@ -122,6 +128,7 @@ Plan start_sharded_incarnation(const Catalog& catalog, const ShardKeyPattern& pa
                                const messages::ShardCollectionRequest& request, HybridTime now) {
   CollectionMetadata metadata;
   metadata.set_name(request.name());
+  metadata.set_collation(request.collation());
   RETURN_IF_ERROR(set_shard_key(pattern, request.is_unique(), metadata));
   std::size_t range_count = request.initial_range_count();
   if (range_count == 0) {
@@ -155,19 +162,21 @@ void start_drop(const Catalog& catalog, const Collection& collection, CatalogCha
 }
 
 Plan plan_creation(const Catalog& catalog, const std::string& name, HybridTime now,
-                   std::string_view options) {
+                   std::string_view options, std::string_view collation) {
   const document::DocumentView requested(options);
   if (const Collection* collection = catalog.find_collection(name)) {
     if (!collection->is_visible() || collection->record.state() == CollectionRecord::DROPPING) {
       RETURN_IF_ERROR(require_active(*collection));
     }
     const document::DocumentView current(collection->record.metadata().options());
-    if (options.empty() || query::are_options_equivalent(current, requested))
+    if (options.empty() || (query::are_options_equivalent(current, requested) &&
+                            collection->record.metadata().collation() == collation))
       return CatalogChange();
     return make_error(ErrorCode::namespace_exists, "{} exists with other options", name);
   }
   CollectionMetadata metadata;
   metadata.set_name(name);
+  metadata.set_collation(std::string(collation));
   if (!requested.empty()) metadata.set_options(std::string(options));
   metadata.set_shard_key(std::string(ShardKeyPattern().get_document().bytes()));
   return start_incarnation(catalog, std::move(metadata), {}, now);

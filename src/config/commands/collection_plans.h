@@ -23,7 +23,7 @@ void start_drop(const Catalog& catalog, const Collection& collection, CatalogCha
 // Goal: the collection exists, sharded or not.
 // See CreateCollectionRequest for `options`.
 Plan plan_creation(const Catalog& catalog, const std::string& name, HybridTime now,
-                   std::string_view options = {});
+                   std::string_view options = {}, std::string_view collation = {});
 
 // Goal: the collection is sharded by the requested key. `operation_id` starts as zero and
 // identifies the re-keying that this request waits for.

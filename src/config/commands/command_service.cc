@@ -199,9 +199,10 @@ Task<Result<messages::ConfigAcknowledgement>> CommandService::drop_database(
 CommandService::ChangeReply CommandService::create_collection(
     const messages::CreateCollectionRequest& request) {
   const auto planner = [this, &request] {
-    return add_origin(plan_creation(catalog_, request.name(),
-                                    context_.runtime.generate_hybrid_time(), request.options()),
-                      request.origin());
+    return add_origin(
+        plan_creation(catalog_, request.name(), context_.runtime.generate_hybrid_time(),
+                      request.options(), request.collation()),
+        request.origin());
   };
   return change_collection(request.name(),
                            {.identity = request.identity(),

@@ -31,15 +31,22 @@ class TotalAccumulator final : public Accumulator {
   NumberSum sum_;
 };
 
-bool is_first(const std::optional<Value>& kept, ValueView /*value*/) { return !kept; }
-bool is_last(const std::optional<Value>& /*kept*/, ValueView /*value*/) { return true; }
+bool is_first(const std::optional<Value>& kept, ValueView /*value*/, Collation /*collation*/) {
+  return !kept;
+}
+bool is_last(const std::optional<Value>& /*kept*/, ValueView /*value*/, Collation /*collation*/) {
+  return true;
+}
 
 // Keeps one of the values. `replaces` decides between the kept one, if any, and a new one.
-template <bool (*replaces)(const std::optional<Value>& kept, ValueView value)>
+template <bool (*replaces)(const std::optional<Value>& kept, ValueView value, Collation collation)>
 class ChoiceAccumulator final : public Accumulator {
  public:
+  explicit ChoiceAccumulator(Collation collation) : collation_(collation) {}
+
   Status add_value(ValueView value) override {
-    if (replaces(kept_, value)) kept_.emplace(value.is_missing() ? document::null_value : value);
+    if (replaces(kept_, value, collation_))
+      kept_.emplace(value.is_missing() ? document::null_value : value);
     return {};
   }
   bool is_saturated() const override { return replaces == is_first && kept_; }
@@ -49,19 +56,25 @@ class ChoiceAccumulator final : public Accumulator {
   }
 
  private:
+  Collation collation_;
   std::optional<Value> kept_;
 };
 
 template <int replacing_order>
-bool is_more_extreme(const std::optional<Value>& kept, ValueView value) {
+bool is_more_extreme(const std::optional<Value>& kept, ValueView value, Collation collation) {
   return !value.is_nullish() &&
-         (!kept || document::compare_values(value, *kept) == replacing_order);
+         (!kept || document::compare_values(value, *kept, collation) == replacing_order);
 }
 
 // $push with a vector, $addToSet with a set.
 template <typename Container>
 class CollectingAccumulator final : public Accumulator {
  public:
+  explicit CollectingAccumulator(Collation collation) {
+    if constexpr (requires { values_.key_comp(); })
+      values_ = Container(document::ValueLess{collation});
+  }
+
   Status add_value(ValueView value) override {
     if (value.is_missing()) return {};
     const std::size_t old_count = values_.size();
@@ -147,8 +160,12 @@ class DeviationAccumulator final : public Accumulator {
 };
 
 template <typename T>
-std::unique_ptr<Accumulator> make_accumulator() {
-  return std::make_unique<T>();
+std::unique_ptr<Accumulator> make_accumulator(Collation collation) {
+  if constexpr (std::is_constructible_v<T, Collation>) {
+    return std::make_unique<T>(collation);
+  } else {
+    return std::make_unique<T>();
+  }
 }
 
 constexpr auto factories = make_name_table<AccumulatorFactory>({

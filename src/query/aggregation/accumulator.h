@@ -32,7 +32,7 @@ inline Error make_state_error() {
   return make_error(ErrorCode::bad_value, "malformed accumulator state");
 }
 
-using AccumulatorFactory = std::unique_ptr<Accumulator> (*)();
+using AccumulatorFactory = std::unique_ptr<Accumulator> (*)(Collation);
 
 // Returns null if there is no accumulator called `name` that has a single operand.
 AccumulatorFactory find_accumulator(std::string_view name);

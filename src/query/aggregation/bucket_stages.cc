@@ -33,7 +33,7 @@ Result<Value> parse_constant(ValueView specification, int code) {
   return make_error(ErrorCode{code}, "the boundaries and the default of $bucket must be constants");
 }
 
-Result<std::vector<Value>> parse_boundaries(ValueView array) {
+Result<std::vector<Value>> parse_boundaries(ValueView array, Collation collation) {
   if (!array.is_array()) return make_error(ErrorCode{40200}, "$bucket.boundaries must be an array");
   std::vector<Value> boundaries;
   for (const Field& element : array.as_document()) {
@@ -46,7 +46,7 @@ Result<std::vector<Value>> parse_boundaries(ValueView array) {
     const ValueView upper = boundaries[index];
     if (document::get_type_rank(lower.type()) != document::get_type_rank(upper.type()))
       return make_error(ErrorCode{40193}, "all values of $bucket.boundaries must have one type");
-    if (document::compare_values(lower, upper) >= 0)
+    if (document::compare_values(lower, upper, collation) >= 0)
       return make_error(ErrorCode{40194}, "$bucket.boundaries must be in ascending order");
   }
   return boundaries;
@@ -94,9 +94,10 @@ class CaptureStage final : public Stage {
 // Sorts its input by a value, and then feeds one bucket after another to a $group.
 class BucketAutoStage final : public Stage {
  public:
-  BucketAutoStage(Expression group_by, std::int64_t bucket_count, StagePointer group,
-                  const StageResources& resources)
+  BucketAutoStage(Expression group_by, Collation collation, std::int64_t bucket_count,
+                  StagePointer group, const StageResources& resources)
       : group_by_(std::move(group_by)),
+        collation_(collation),
         remaining_bucket_count_(bucket_count),
         group_(std::move(group)),
         sorter_("$bucketAuto", resources) {
@@ -109,7 +110,7 @@ class BucketAutoStage final : public Stage {
     if (value.is_missing()) value = document::null_value;
     ++document_count_;
     return sorter_.add_record(
-        document::encode_key(value),
+        document::encode_key(value, collation_),
         Builder().append_value("value", value).append_document("document", document).finish());
   }
 
@@ -126,7 +127,7 @@ class BucketAutoStage final : public Stage {
     ASSIGN_OR_RETURN(const SortRecord record, sorter_.peek_record());
     const ValueView value = DocumentView(record.value).get("value");
     if (bucket_size_ >= target_size_ && remaining_bucket_count_ > 1 &&
-        !document::are_values_equal(value, last_value_)) {
+        !document::are_values_equal(value, last_value_, collation_)) {
       return emit_bucket(value);
     }
     if (bucket_size_++ == 0) first_value_ = Value(value);
@@ -152,6 +153,7 @@ class BucketAutoStage final : public Stage {
   }
 
   Expression group_by_;
+  Collation collation_;
   std::int64_t remaining_bucket_count_;
   StagePointer group_;
   CaptureStage group_result_;
@@ -174,14 +176,14 @@ Result<std::int64_t> parse_bucket_count(ValueView value) {
 
 }  // namespace
 
-Status expand_bucket(ValueView operand, Builder& stages) {
+Status expand_bucket(ValueView operand, Collation collation, Builder& stages) {
   if (!operand.is_document()) return make_error(ErrorCode{40201}, "$bucket requires an object");
   const DocumentView arguments = operand.as_document();
   std::vector<Value> boundaries;
   Value fallback;
   for (const auto& [name, value] : arguments) {
     if (name == "boundaries") {
-      ASSIGN_OR_RETURN(boundaries, parse_boundaries(value));
+      ASSIGN_OR_RETURN(boundaries, parse_boundaries(value, collation));
     } else if (name == "default") {
       ASSIGN_OR_RETURN(fallback, parse_constant(value, 40195));
     } else if (name == "groupBy" && !is_path_or_operator(value)) {
@@ -195,8 +197,8 @@ Status expand_bucket(ValueView operand, Builder& stages) {
   if (boundaries.empty() || arguments.get("groupBy").is_missing())
     return make_error(ErrorCode{40198}, "$bucket requires 'groupBy' and 'boundaries'");
   if (!fallback.view().is_missing() &&
-      document::compare_values(fallback, boundaries.front()) >= 0 &&
-      document::compare_values(fallback, boundaries.back()) < 0) {
+      document::compare_values(fallback, boundaries.front(), collation) >= 0 &&
+      document::compare_values(fallback, boundaries.back(), collation) < 0) {
     return make_error(ErrorCode{40199}, "$bucket.default must be outside its boundaries");
   }
   if (!arguments.get("output").as_document().get("_id").is_missing())
@@ -242,8 +244,8 @@ Result<StagePointer> parse_bucket_auto_stage(ValueView operand, const QueryConte
   ASSIGN_OR_RETURN(StagePointer group,
                    parse_group_stage({"$group", DocumentView(fields.finish()).as_value()}, context,
                                      {resources.memory_limit_bytes}));
-  return std::make_unique<BucketAutoStage>(*std::move(group_by), bucket_count, std::move(group),
-                                           resources);
+  return std::make_unique<BucketAutoStage>(*std::move(group_by), context.collation, bucket_count,
+                                           std::move(group), resources);
 }
 
 }  // namespace waybill::query

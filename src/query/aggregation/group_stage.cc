@@ -26,6 +26,7 @@ struct GroupSpecification {
   // Whether the output, or the input, holds accumulator states in place of values.
   bool emits_states = false;
   bool merges_states = false;
+  Collation collation;
 };
 
 // Emits groups in the order in which their keys first appeared, or after a spill in key order.
@@ -81,7 +82,8 @@ class GroupStage final : public Stage {
   Result<Group*> find_group(ValueView key) {
     if (!groups_.empty() && groups_.back().key.view().is_identical(key)) return &groups_.back();
     encoded_key_.clear();
-    document::append_key(encoded_key_, key);
+    document::append_key(encoded_key_, key, document::Direction::ascending,
+                         specification_.collation);
     const auto [entry, is_new] = group_indexes_.try_emplace(encoded_key_, groups_.size());
     if (!is_new) return &groups_[entry->second];
     return add_group(key);
@@ -155,8 +157,8 @@ class GroupStage final : public Stage {
   Status spill_groups() {
     while (!groups_.empty()) {
       const Group group = take_group();
-      RETURN_IF_ERROR(
-          sorter_.add_record(document::encode_key(group.key), encode_group(group, true)));
+      RETURN_IF_ERROR(sorter_.add_record(document::encode_key(group.key, specification_.collation),
+                                         encode_group(group, true)));
     }
     return sorter_.spill_records();
   }
@@ -232,7 +234,9 @@ Result<GroupField> parse_group_field(const Field& field, const QueryContext& con
     return make_error(ErrorCode{15952}, "unknown or unsupported group operator '{}'",
                       accumulator_name);
   }
-  GroupField result{{[factory](ValueView) { return factory(); }}, std::string(name)};
+  GroupField result{
+      {[factory, collation = context.collation](ValueView) { return factory(collation); }},
+      std::string(name)};
   if (accumulator_name != "$count") {
     ASSIGN_OR_RETURN(result.input, parse_expression(operand, context));
   } else if (operand.is_identical(DocumentView().as_value())) {
@@ -252,7 +256,8 @@ Result<StagePointer> parse_group_stage(const Field& stage, const QueryContext& c
     return make_error(ErrorCode{15947}, "a group's fields must be specified in an object");
   }
   GroupSpecification specification{.emits_states = stage.name == partial_group_stage,
-                                   .merges_states = stage.name == merge_groups_stage};
+                                   .merges_states = stage.name == merge_groups_stage,
+                                   .collation = context.collation};
   for (const Field& field : stage.value.as_document()) {
     if (field.name == "_id") {
       RETURN_IF_ERROR(parse_group_key(field.value, context, specification));

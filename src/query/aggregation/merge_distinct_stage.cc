@@ -10,13 +10,13 @@ namespace {
 // Takes less memory per value than a $group and a $sort, so that a reply of 16 MiB fits.
 class MergeDistinctStage final : public Stage {
  public:
-  explicit MergeDistinctStage(std::size_t memory_limit_bytes)
-      : memory_limit_bytes_(memory_limit_bytes) {}
+  MergeDistinctStage(Collation collation, std::size_t memory_limit_bytes)
+      : collation_(collation), memory_limit_bytes_(memory_limit_bytes) {}
 
   Status push(DocumentView document) override {
     const ValueView value = document.get("_id");
     if (value.is_missing()) return {};
-    std::string entry = document::encode_key(value);
+    std::string entry = document::encode_key(value, collation_);
     // No key is a prefix of another.
     const auto next = entries_.lower_bound(entry);
     if (next != entries_.end() && next->starts_with(entry)) return {};
@@ -47,6 +47,7 @@ class MergeDistinctStage final : public Stage {
   std::size_t get_memory_bytes() const override { return memory_bytes_; }
 
  private:
+  Collation collation_;
   std::size_t memory_limit_bytes_;
   std::size_t memory_bytes_ = 0;
   // entry = key type:u8 payload key_size:u32
@@ -55,8 +56,8 @@ class MergeDistinctStage final : public Stage {
 
 }  // namespace
 
-StagePointer make_merge_distinct_stage(std::size_t memory_limit_bytes) {
-  return std::make_unique<MergeDistinctStage>(memory_limit_bytes);
+StagePointer make_merge_distinct_stage(Collation collation, std::size_t memory_limit_bytes) {
+  return std::make_unique<MergeDistinctStage>(collation, memory_limit_bytes);
 }
 
 }  // namespace waybill::query

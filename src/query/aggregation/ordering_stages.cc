@@ -119,7 +119,7 @@ Result<StagePointer> parse_ordering_stage(const Field& stage, const QueryContext
   if (!stage.value.is_document()) {
     return make_error(ErrorCode{15973}, "the $sort key specification must be an object");
   }
-  ASSIGN_OR_RETURN(Sort sort, Sort::compile(stage.value.as_document()));
+  ASSIGN_OR_RETURN(Sort sort, Sort::compile(stage.value.as_document(), context.collation));
   if (sort.empty())
     return make_error(ErrorCode{15976}, "$sort stage must have at least one sort key");
   return std::make_unique<SortStage>(std::move(sort), needed_count, resources);

@@ -37,8 +37,9 @@ constexpr auto rankings = make_name_table<Ranking>({
 class RankingAccumulator final : public Accumulator {
  public:
   // `sort` is null unless the order is Order::sort.
-  RankingAccumulator(Ranking ranking, std::size_t max_count, std::shared_ptr<const Sort> sort = {})
-      : ranking_(ranking), max_count_(max_count), sort_(std::move(sort)) {}
+  RankingAccumulator(Ranking ranking, Collation collation, std::size_t max_count,
+                     std::shared_ptr<const Sort> sort = {})
+      : ranking_(ranking), collation_(collation), max_count_(max_count), sort_(std::move(sort)) {}
 
   Status add_document(DocumentView document, ValueView value) override {
     if (sort_ == nullptr) return add_value(value);
@@ -53,7 +54,8 @@ class RankingAccumulator final : public Accumulator {
       if (value.is_nullish()) return {};
       document::append_key(key, value,
                            ranking_.order == Order::ascending ? document::Direction::ascending
-                                                              : document::Direction::descending);
+                                                              : document::Direction::descending,
+                           collation_);
     }
     add_entry(std::move(key), value);
     return {};
@@ -110,6 +112,7 @@ class RankingAccumulator final : public Accumulator {
   }
 
   Ranking ranking_;
+  Collation collation_;
   std::size_t max_count_;
   std::shared_ptr<const Sort> sort_;
   Entries entries_;
@@ -141,7 +144,8 @@ Result<Value> compute_ranking(const Arguments& arguments) {
   ASSIGN_OR_RETURN(const std::size_t max_count, parse_max_count(arguments[0]));
   if (!arguments[1].is_array())
     return arguments.make_argument_error(5788200, "an array as input", arguments[1]);
-  RankingAccumulator accumulator(*find_by_name(rankings, arguments.get_operator_name()), max_count);
+  RankingAccumulator accumulator(*find_by_name(rankings, arguments.get_operator_name()),
+                                 arguments.get_collation(), max_count);
   return accumulate_elements(accumulator, arguments[1].as_document());
 }
 
@@ -221,10 +225,10 @@ Result<AccumulatorCall> parse_ranking(std::string_view name, Ranking ranking, Va
   if (ranking.order == Order::sort) {
     if (!values[2].is_document())
       return make_error(ErrorCode{10065}, "{} requires a document as sortBy", name);
-    ASSIGN_OR_RETURN(Sort compiled, Sort::compile(values[2].as_document()));
+    ASSIGN_OR_RETURN(Sort compiled, Sort::compile(values[2].as_document(), context.collation));
     sort = std::make_shared<const Sort>(std::move(compiled));
   }
-  AccumulatorCall call{[ranking, count,
+  AccumulatorCall call{[ranking, collation = context.collation, count,
                         sort](ValueView key) -> Result<std::unique_ptr<Accumulator>> {
     // The paths in `n` name fields of the group's `_id`.
     Value storage;
@@ -232,7 +236,7 @@ Result<AccumulatorCall> parse_ranking(std::string_view name, Ranking ranking, Va
                      evaluate_expression(
                          count, key.is_document() ? key.as_document() : DocumentView(), storage));
     ASSIGN_OR_RETURN(const std::size_t max_count, parse_max_count(value));
-    return std::make_unique<RankingAccumulator>(ranking, max_count, sort);
+    return std::make_unique<RankingAccumulator>(ranking, collation, max_count, sort);
   }};
   ASSIGN_OR_RETURN(call.input, parse_expression(values[1], context));
   return call;

@@ -83,7 +83,7 @@ Result<StagePointer> parse_streaming_stage(const Field& stage, const QueryContex
 Result<StagePointer> parse_group_stage(const Field& stage, const QueryContext& context,
                                        const StageResources& resources);
 
-StagePointer make_merge_distinct_stage(std::size_t memory_limit_bytes);
+StagePointer make_merge_distinct_stage(Collation collation, std::size_t memory_limit_bytes);
 
 // $sort, $sample and its halves. A $sort keeps only its first `needed_count` documents, if given.
 Result<StagePointer> parse_ordering_stage(const Field& stage, const QueryContext& context,

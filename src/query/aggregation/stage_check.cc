@@ -76,7 +76,7 @@ Status check_router_stage(std::span<const Field> stages, const QueryContext& con
 
 Status check_pipeline(DocumentView stages, const QueryContext& context, int depth) {
   RETURN_IF_ERROR(validate_variables(context));
-  ASSIGN_OR_RETURN(const std::string expanded, expand_stage_aliases(stages));
+  ASSIGN_OR_RETURN(const std::string expanded, expand_stage_aliases(stages, context.collation));
   ASSIGN_OR_RETURN(const std::vector<Field> fields, get_stage_fields(DocumentView(expanded)));
   for (std::span<const Field> remaining(fields); !remaining.empty();) {
     const std::span<const Field> pure_stages = get_leading_pure_stages(remaining);

@@ -88,7 +88,7 @@ std::string encode_stages(std::span<const Field> stages) {
   return array.finish();
 }
 
-Result<std::string> expand_stage_aliases(DocumentView stages) {
+Result<std::string> expand_stage_aliases(DocumentView stages, Collation collation) {
   ASSIGN_OR_RETURN(const std::vector<Field> fields, get_stage_fields(stages));
   document::Builder expanded = document::Builder::make_array();
   for (const Field& stage : fields) {
@@ -97,7 +97,7 @@ Result<std::string> expand_stage_aliases(DocumentView stages) {
     } else if (stage.name == "$sortByCount") {
       RETURN_IF_ERROR(expand_sort_by_count(stage.value, expanded));
     } else if (stage.name == "$bucket") {
-      RETURN_IF_ERROR(expand_bucket(stage.value, expanded));
+      RETURN_IF_ERROR(expand_bucket(stage.value, collation, expanded));
     } else if (stage.name == "$documents") {
       if (&stage != &fields.front())
         return make_error(ErrorCode{40602}, "$documents is only valid as the first stage");

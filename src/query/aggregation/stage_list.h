@@ -17,7 +17,7 @@ bool starts_with_documents(DocumentView stages);
 
 // Returns `stages` with $count, $sortByCount, $bucket and $documents rewritten as the stages that
 // define them.
-Result<std::string> expand_stage_aliases(DocumentView stages);
+Result<std::string> expand_stage_aliases(DocumentView stages, Collation collation);
 
 // Returns how many input documents `stages` use, if they start with $skip and $limit stages that
 // bound the number.

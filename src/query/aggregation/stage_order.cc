@@ -45,11 +45,11 @@ void add_conjuncts(DocumentView filter, std::vector<Condition>& conditions) {
 }
 
 // True if a value satisfies `condition` only by itself or by one of its elements being in a set of
-// scalars.
+// scalars. A regular expression can tell apart the strings that a collation puts in one group.
 bool selects_scalars(ValueView condition) {
   const auto is_scalar = [](ValueView value) {
     return !value.is_container() && !value.is_nullish() && value.type() != BsonType::min_key &&
-           value.type() != BsonType::max_key;
+           value.type() != BsonType::max_key && value.type() != BsonType::regex;
   };
   if (!condition.is_document()) return is_scalar(condition);
   const DocumentView operators = condition.as_document();

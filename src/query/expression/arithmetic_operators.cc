@@ -248,7 +248,8 @@ Result<Value> compute_extreme(const Arguments& arguments) {
   ValueView extreme = document::null_value;
   visit_terms(arguments, [&](ValueView value) {
     if (value.is_nullish()) return;
-    if (extreme.is_null() || document::compare_values(value, extreme) == replacing_order) {
+    if (extreme.is_null() ||
+        document::compare_values(value, extreme, arguments.get_collation()) == replacing_order) {
       extreme = value;
     }
   });
@@ -256,7 +257,8 @@ Result<Value> compute_extreme(const Arguments& arguments) {
 }
 
 Result<Value> compute_deviation(const Arguments& arguments) {
-  const std::unique_ptr<Accumulator> deviation = find_accumulator(arguments.get_operator_name())();
+  const std::unique_ptr<Accumulator> deviation =
+      find_accumulator(arguments.get_operator_name())(arguments.get_collation());
   // It ignores what is not a number, so it cannot fail.
   visit_terms(arguments, [&](ValueView value) { std::ignore = deviation->add_value(value); });
   return deviation->get_result();

@@ -21,11 +21,11 @@ std::vector<ValueView> get_elements(ValueView array) {
   return elements;
 }
 
-ValueSet get_element_set(ValueView array) {
+ValueSet get_element_set(ValueView array, Collation collation) {
   const std::vector<ValueView> elements = get_elements(array);
   // An insertion into a tree takes about as long as four operators.
   WorkBudget::get_remaining().expression_steps -= 4 * std::ssize(elements);
-  return {elements.begin(), elements.end()};
+  return {elements.begin(), elements.end(), document::ValueLess{collation}};
 }
 
 Result<Value> build_array(auto&& elements) {
@@ -78,9 +78,10 @@ Result<Value> compute_concatenation(const Arguments& arguments) {
 Result<Value> compute_in(const Arguments& arguments) {
   if (!arguments[1].is_array())
     return arguments.make_argument_error(40081, "an array", arguments[1]);
-  return Value::make_boolean(std::ranges::any_of(
-      arguments[1].as_document(),
-      [&](const Field& field) { return document::are_values_equal(field.value, arguments[0]); }));
+  return Value::make_boolean(
+      std::ranges::any_of(arguments[1].as_document(), [&](const Field& field) {
+        return document::are_values_equal(field.value, arguments[0], arguments.get_collation());
+      }));
 }
 
 Result<Value> compute_index_of(const Arguments& arguments) {
@@ -90,7 +91,7 @@ Result<Value> compute_index_of(const Arguments& arguments) {
   ASSIGN_OR_RETURN(const auto range, get_search_range(arguments));
   const std::vector<ValueView> elements = get_elements(arguments[0]);
   for (std::size_t index = range.first; index < std::min(range.second, elements.size()); ++index) {
-    if (document::are_values_equal(elements[index], arguments[1])) {
+    if (document::are_values_equal(elements[index], arguments[1], arguments.get_collation())) {
       return Value::make_int32(static_cast<std::int32_t>(index));
     }
   }
@@ -133,7 +134,7 @@ Result<Value> compute_sort(const Arguments& arguments) {
   if (!arguments[0].is_array())
     return arguments.make_argument_error(2942504, "an array", arguments[0]);
   std::vector<ValueView> elements = get_elements(arguments[0]);
-  sort_elements(sort, elements);
+  sort_elements(sort, elements, arguments.get_collation());
   RETURN_IF_ERROR(WorkBudget::charge_match_steps(0));
   return build_array(elements);
 }
@@ -211,11 +212,11 @@ Result<Value> compute_elements_true(const Arguments& arguments) {
 }
 
 Result<Value> compute_union(const Arguments& arguments) {
-  ValueSet result;
+  ValueSet result(document::ValueLess{arguments.get_collation()});
   for (const ValueView array : arguments) {
     if (array.is_nullish()) return Value::make_null();
     if (!array.is_array()) return arguments.make_argument_error(17043, "arrays", array);
-    result.merge(get_element_set(array));
+    result.merge(get_element_set(array, arguments.get_collation()));
   }
   return build_array(result);
 }
@@ -225,7 +226,7 @@ Result<Value> compute_intersection(const Arguments& arguments) {
   for (const ValueView array : arguments) {
     if (array.is_nullish()) return Value::make_null();
     if (!array.is_array()) return arguments.make_argument_error(17047, "arrays", array);
-    const ValueSet members = get_element_set(array);
+    const ValueSet members = get_element_set(array, arguments.get_collation());
     if (!result) result = members;
     std::erase_if(*result, [&](ValueView value) { return !members.contains(value); });
   }
@@ -236,7 +237,7 @@ Result<Value> compute_difference(const Arguments& arguments) {
   if (arguments.has_nullish()) return Value::make_null();
   if (!arguments[0].is_array()) return arguments.make_argument_error(17048, "arrays", arguments[0]);
   if (!arguments[1].is_array()) return arguments.make_argument_error(17049, "arrays", arguments[1]);
-  ValueSet excluded = get_element_set(arguments[1]);
+  ValueSet excluded = get_element_set(arguments[1], arguments.get_collation());
   std::vector<ValueView> result;
   for (const Field& element : arguments[0].as_document()) {
     if (excluded.insert(element.value).second) result.push_back(element.value);
@@ -244,15 +245,15 @@ Result<Value> compute_difference(const Arguments& arguments) {
   return build_array(result);
 }
 
-bool is_subset(ValueView subset, ValueView superset) {
-  return std::ranges::includes(get_element_set(superset), get_element_set(subset),
-                               document::ValueLess());
+bool is_subset(ValueView subset, ValueView superset, Collation collation) {
+  return std::ranges::includes(get_element_set(superset, collation),
+                               get_element_set(subset, collation), document::ValueLess{collation});
 }
 
 Result<Value> compute_is_subset(const Arguments& arguments) {
   if (!arguments[0].is_array()) return arguments.make_argument_error(17046, "arrays", arguments[0]);
   if (!arguments[1].is_array()) return arguments.make_argument_error(17042, "arrays", arguments[1]);
-  return Value::make_boolean(is_subset(arguments[0], arguments[1]));
+  return Value::make_boolean(is_subset(arguments[0], arguments[1], arguments.get_collation()));
 }
 
 Result<Value> compute_set_equality(const Arguments& arguments) {
@@ -262,7 +263,8 @@ Result<Value> compute_set_equality(const Arguments& arguments) {
   }
   for (const ValueView array : arguments) {
     if (!array.is_array()) return arguments.make_argument_error(17044, "arrays", array);
-    if (!is_subset(array, arguments[0]) || !is_subset(arguments[0], array)) {
+    if (!is_subset(array, arguments[0], arguments.get_collation()) ||
+        !is_subset(arguments[0], array, arguments.get_collation())) {
       return Value::make_boolean(false);
     }
   }

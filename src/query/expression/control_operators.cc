@@ -30,12 +30,14 @@ Result<Value> compute_not(const Arguments& arguments) {
 }
 
 Result<Value> compute_order(const Arguments& arguments) {
-  return Value::make_int32(document::compare_values(arguments[0], arguments[1]));
+  return Value::make_int32(
+      document::compare_values(arguments[0], arguments[1], arguments.get_collation()));
 }
 
 template <typename Comparison>
 Result<Value> compute_comparison(const Arguments& arguments) {
-  return Value::make_boolean(Comparison()(document::compare_values(arguments[0], arguments[1]), 0));
+  return Value::make_boolean(Comparison()(
+      document::compare_values(arguments[0], arguments[1], arguments.get_collation()), 0));
 }
 
 // The children are pairs of a condition and its result, then the default. $cond has one pair.

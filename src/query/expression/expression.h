@@ -30,6 +30,8 @@ struct Expression {
   };
 
   Kind kind = Kind::constant;
+  // Of a call.
+  Collation collation;
   Value constant;
   // Empty for the whole document or variable.
   std::string path;

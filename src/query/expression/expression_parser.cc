@@ -162,7 +162,8 @@ class ExpressionParser {
           .kind = is_repeatable ? Kind::repeatable_random : Kind::random,
           .random_state = random_source_->random_seed + ++random_source_->random_count};
     }
-    Expression call{.kind = Kind::call, .definition = find_operator(name)};
+    Expression call{
+        .kind = Kind::call, .collation = context_.collation, .definition = find_operator(name)};
     if (call.definition == nullptr) {
       return make_error(ErrorCode::invalid_pipeline_operator,
                         "Unrecognized or unsupported expression '{}'", name);

@@ -40,6 +40,7 @@ class Arguments {
       : call_(call), values_(values) {}
 
   std::string_view get_operator_name() const;
+  Collation get_collation() const { return call_.collation; }
   std::size_t size() const { return values_.size(); }
   auto begin() const { return values_.begin(); }
   auto end() const { return values_.end(); }

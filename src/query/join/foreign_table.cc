@@ -90,7 +90,7 @@ void ForeignTable::close_value_request() {
 }
 
 bool ForeignTable::request_value(ValueView value) {
-  const auto [entry, is_new] = values_.try_emplace(document::encode_key(value));
+  const auto [entry, is_new] = values_.try_emplace(document::encode_key(value, context_.collation));
   if (!is_new) return false;
   memory_bytes_ += entry->first.size() + value.payload().size();
   if (!is_key_equality(path_, value)) {
@@ -110,7 +110,7 @@ bool ForeignTable::request_value(ValueView value) {
 }
 
 ForeignTable::Rows ForeignTable::get_value_rows(ValueView value) const {
-  return lists_[values_.at(document::encode_key(value)).list_id];
+  return lists_[values_.at(document::encode_key(value, context_.collation)).list_id];
 }
 
 Result<std::size_t> ForeignTable::request_pipeline(std::string stages, DocumentView variables,
@@ -171,7 +171,7 @@ Result<DocumentView> ForeignTable::add_result(std::size_t subquery_id, DocumentV
     ASSIGN_OR_RETURN(const PathValues keys, extract_path_values(document, {&path, 1}));
     for (const ValueView key : keys.cells) {
       if (key.is_nullish()) continue;
-      const auto entry = values_.find(document::encode_key(key));
+      const auto entry = values_.find(document::encode_key(key, context_.collation));
       if (entry != values_.end() && entry->second.subquery_id == subquery_id)
         add_row(entry->second.list_id);
     }

@@ -23,6 +23,7 @@ struct GraphSpecification {
   std::string depth_path;
   std::int64_t max_depth = INT64_MAX;
   DocumentView filter;
+  Collation collation;
 };
 
 class GraphLookup final : public Join {
@@ -85,7 +86,8 @@ class GraphLookup final : public Join {
     };
     for (std::int64_t depth = 0; !frontier.empty() && depth <= specification_.max_depth; ++depth) {
       for (const ValueView value : std::exchange(frontier, {})) {
-        if (!known_values.insert(document::encode_key(value)).second) continue;
+        if (!known_values.insert(document::encode_key(value, specification_.collation)).second)
+          continue;
         for (const std::string_view row : table_.get_value_rows(value)) {
           if (is_connected(DocumentView(row), value)) visit_row(DocumentView(row), depth);
         }
@@ -185,7 +187,7 @@ Status parse_argument(const Field& argument, const QueryContext& context,
 Result<std::unique_ptr<Join>> compile_graph_lookup(ValueView operand, const QueryContext& context) {
   if (!operand.is_document())
     return make_error(ErrorCode::failed_to_parse, "$graphLookup requires an object");
-  GraphSpecification specification;
+  GraphSpecification specification{.collation = context.collation};
   for (const Field& argument : operand.as_document())
     RETURN_IF_ERROR(parse_argument(argument, context, specification));
   if (specification.collection.empty())

@@ -25,6 +25,7 @@ std::shared_ptr<const BranchIndex> BranchIndex::build(const MatchNode& disjuncti
   if (first == first_conjuncts.end()) return nullptr;
   auto index = std::make_shared<BranchIndex>();
   index->path_ = first->path;
+  index->order_ = {disjunction.collation};
   for (const MatchNode& branch : disjunction.children) {
     const std::span conjuncts = get_conjuncts(branch);
     const auto equality = std::ranges::find_if(conjuncts, [&](const MatchNode& predicate) {
@@ -33,7 +34,7 @@ std::shared_ptr<const BranchIndex> BranchIndex::build(const MatchNode& disjuncti
     if (equality == conjuncts.end()) return nullptr;
     index->entries_.push_back({equality->operand, index->entries_.size()});
   }
-  std::ranges::stable_sort(index->entries_, document::ValueLess(), &Entry::value);
+  std::ranges::stable_sort(index->entries_, index->order_, &Entry::value);
   return index;
 }
 
@@ -45,7 +46,7 @@ std::optional<std::span<const BranchIndex::Entry>> BranchIndex::find_branches(
   if (step.value.is_array()) return std::nullopt;
   if (step.tail || step.value.is_missing()) return std::span<const Entry>();
   return std::span<const Entry>(
-      std::ranges::equal_range(entries_, step.value, document::ValueLess(), &Entry::value));
+      std::ranges::equal_range(entries_, step.value, order_, &Entry::value));
 }
 
 }  // namespace waybill::query

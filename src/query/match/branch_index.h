@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "document/compare.h"
 #include "query/match/match_node.h"
 
 namespace waybill::query {
@@ -27,6 +28,7 @@ class BranchIndex {
 
  private:
   std::string_view path_;
+  document::ValueLess order_;
   // Sorted by value.
   std::vector<Entry> entries_;
 };

@@ -20,14 +20,16 @@ bool satisfies_order(MatchKind kind, int order) {
 }
 
 // Values of different ranks are unordered, except against MinKey and MaxKey; so is NaN.
-bool match_comparison(MatchKind kind, ValueView value, ValueView operand) {
+bool match_comparison(const MatchNode& node, ValueView value) {
+  const MatchKind kind = node.kind;
+  const ValueView operand = node.operand;
   if (document::get_type_rank(value.type()) != document::get_type_rank(operand.type())) {
     if (operand.is_null() && value.is_nullish()) return satisfies_order(kind, 0);
     if (operand.type() == BsonType::min_key) return satisfies_order(kind, 1);
     return operand.type() == BsonType::max_key && satisfies_order(kind, -1);
   }
-  if (kind == MatchKind::equal) return document::are_values_equal(value, operand);
-  const int order = document::compare_values(value, operand);
+  if (kind == MatchKind::equal) return document::are_values_equal(value, operand, node.collation);
+  const int order = document::compare_values(value, operand, node.collation);
   return satisfies_order(kind, order) &&
          (order == 0 || !(document::is_nan(value) || document::is_nan(operand)));
 }
@@ -219,7 +221,7 @@ bool MatchEvaluator::match_value(const MatchNode& node, ValueView value) {
     case MatchKind::in:
       return std::ranges::binary_search(node.operands->values,
                                         value.is_nullish() ? document::null_value : value,
-                                        document::ValueLess()) ||
+                                        document::ValueLess{node.collation}) ||
              match_regexes(node, value);
     case MatchKind::bits_all_set:
     case MatchKind::bits_all_clear:
@@ -229,7 +231,7 @@ bool MatchEvaluator::match_value(const MatchNode& node, ValueView value) {
     case MatchKind::type:
       return std::ranges::count(node.operands->integers, static_cast<int>(value.type())) != 0;
     default:
-      return match_comparison(node.kind, value, node.operand);
+      return match_comparison(node, value);
   }
 }
 

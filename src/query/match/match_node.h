@@ -62,6 +62,7 @@ struct MatchOperands {
 // an empty all_of, which matches everything.
 struct MatchNode {
   MatchKind kind = MatchKind::all_of;
+  Collation collation;
   std::string_view path;
   // Comparisons and size.
   ValueView operand;
@@ -74,17 +75,19 @@ struct ExpressionPolicy {
   const QueryContext* context = nullptr;
   // Gives a node that must not be evaluated.
   bool skips_expressions = false;
+  // Of the comparisons, if there is no `context`.
+  Collation collation;
 };
 
 Result<MatchNode> parse_filter(DocumentView filter, ExpressionPolicy policy = {});
 
 // Parses a filter that is only analyzed and never evaluated.
-inline Result<MatchNode> parse_filter_for_planning(DocumentView filter) {
-  return parse_filter(filter, {.skips_expressions = true});
+inline Result<MatchNode> parse_filter_for_planning(DocumentView filter, Collation collation = {}) {
+  return parse_filter(filter, {.skips_expressions = true, .collation = collation});
 }
 
 // Parses the right-hand side of {path: condition}: a value, a regular expression or operators.
-Result<MatchNode> parse_condition(std::string_view path, ValueView condition);
+Result<MatchNode> parse_condition(std::string_view path, ValueView condition, Collation collation);
 
 // True if `value` is a document of operators, and neither a plain document nor a DBRef.
 bool is_operator_document(ValueView value);

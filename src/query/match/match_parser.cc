@@ -113,20 +113,26 @@ MatchNode simplify_parent(MatchNode parent) {
 }
 
 // Puts a whole tree in the order of evaluation. Sorting during the parse would sort the children of
-// a nested $and again at each level.
-void sort_children(MatchNode& node) {
+// a nested $and again at each level. The parse has compared values by their bytes.
+void complete_node(MatchNode& node, Collation collation) {
+  node.collation = collation;
+  if (node.kind == MatchKind::in && !collation.is_simple()) {
+    MatchOperands operands = *node.operands;
+    std::ranges::stable_sort(operands.values, document::ValueLess{collation});
+    node.operands = std::make_shared<const MatchOperands>(std::move(operands));
+  }
   const auto get_order = [](const MatchNode& child) { return std::pair(child.kind, child.path); };
   if (!std::ranges::is_sorted(node.children, {}, get_order))
     std::ranges::stable_sort(node.children, {}, get_order);
-  for (MatchNode& child : node.children) sort_children(child);
+  for (MatchNode& child : node.children) complete_node(child, collation);
   if (node.kind != MatchKind::any_of) return;
   if (auto branches = BranchIndex::build(node))
     node.operands =
         std::make_shared<const MatchOperands>(MatchOperands{.branches = std::move(branches)});
 }
 
-Result<MatchNode> sort_tree(Result<MatchNode> root) {
-  if (root.ok()) sort_children(*root);
+Result<MatchNode> complete_tree(Result<MatchNode> root, Collation collation) {
+  if (root.ok()) complete_node(*root, collation);
   return root;
 }
 
@@ -420,14 +426,15 @@ bool has_value_operators(DocumentView condition) {
          name != "$comment" && name != "$jsonSchema" && !name.starts_with("$always");
 }
 
-Result<MatchNode> parse_condition(std::string_view path, ValueView condition) {
+Result<MatchNode> parse_condition(std::string_view path, ValueView condition, Collation collation) {
   const WorkBudget budget;
-  return sort_tree(parse_field_condition(path, condition));
+  return complete_tree(parse_field_condition(path, condition), collation);
 }
 
 Result<MatchNode> parse_filter(DocumentView filter, ExpressionPolicy policy) {
   const WorkBudget budget;
-  return sort_tree(parse_clauses(filter, policy));
+  return complete_tree(parse_clauses(filter, policy),
+                       policy.context != nullptr ? policy.context->collation : policy.collation);
 }
 
 }  // namespace waybill::query

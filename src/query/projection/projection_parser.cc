@@ -158,7 +158,8 @@ class ProjectionParser {
       return make_error(ErrorCode{31255}, "Cannot specify positional operator and $elemMatch.");
     }
     has_element_match_ = true;
-    ASSIGN_OR_RETURN(MatchNode condition, parse_condition({}, fields.as_value()));
+    ASSIGN_OR_RETURN(MatchNode condition,
+                     parse_condition({}, fields.as_value(), context_.collation));
     return add_node(path, {.kind = Kind::element_match,
                            .condition = std::make_shared<const MatchNode>(std::move(condition))});
   }

@@ -92,9 +92,10 @@ bool is_document_condition(ValueView operand) {
 Status prepare_pull(UpdateNode& leaf) {
   const ValueView operand = leaf.operand;
   if (!operand.is_document() && operand.type() != BsonType::regex) return {};
-  ASSIGN_OR_RETURN(MatchNode condition, is_document_condition(operand)
-                                            ? parse_filter(operand.as_document())
-                                            : parse_condition({}, operand));
+  ASSIGN_OR_RETURN(MatchNode condition,
+                   is_document_condition(operand)
+                       ? parse_filter(operand.as_document(), {.collation = leaf.collation})
+                       : parse_condition({}, operand, leaf.collation));
   leaf.condition = std::make_shared<const MatchNode>(std::move(condition));
   return {};
 }
@@ -104,7 +105,7 @@ void append_elements(Elements& elements, ValueView array) {
   for (const Field& element : array.as_document()) elements.push_back(element.value);
 }
 
-void apply_push(ValueView operand, Elements& elements) {
+void apply_push(ValueView operand, Collation collation, Elements& elements) {
   const PushClauses clauses = get_push_clauses(operand);
   if (clauses.each.is_missing()) return elements.push_back(operand);
   const std::ptrdiff_t old_size = std::ssize(elements);
@@ -114,7 +115,7 @@ void apply_push(ValueView operand, Elements& elements) {
     std::rotate(elements.begin() + (position < 0 ? old_size + position : position),
                 elements.begin() + old_size, elements.end());
   }
-  if (!clauses.sort.is_missing()) sort_elements(clauses.sort, elements);
+  if (!clauses.sort.is_missing()) sort_elements(clauses.sort, elements, collation);
   if (clauses.slice.is_missing()) return;
   const std::ptrdiff_t size = std::ssize(elements);
   const std::int64_t slice = std::clamp(clauses.slice.to_int64(), -size, size);
@@ -125,14 +126,14 @@ void apply_push(ValueView operand, Elements& elements) {
   }
 }
 
-void apply_add_to_set(ValueView operand, Elements& elements) {
+void apply_add_to_set(ValueView operand, Collation collation, Elements& elements) {
   Elements candidates;
   if (has_leading_each(operand)) {
     append_elements(candidates, operand.as_document().get("$each"));
   } else {
     candidates.push_back(operand);
   }
-  ValueSet absent_values(candidates.begin(), candidates.end());
+  ValueSet absent_values(candidates.begin(), candidates.end(), document::ValueLess{collation});
   for (const ValueView element : elements) absent_values.erase(element);
   for (const ValueView candidate : candidates) {
     if (absent_values.erase(candidate) != 0) elements.push_back(candidate);
@@ -140,7 +141,7 @@ void apply_add_to_set(ValueView operand, Elements& elements) {
 }
 
 Result<bool> matches_pull_condition(const UpdateNode& leaf, ValueView element) {
-  if (!leaf.condition) return document::are_values_equal(element, leaf.operand);
+  if (!leaf.condition) return document::are_values_equal(element, leaf.operand, leaf.collation);
   if (!is_document_condition(leaf.operand)) {
     return MatchEvaluator().match_field_value(*leaf.condition, element);
   }
@@ -149,7 +150,7 @@ Result<bool> matches_pull_condition(const UpdateNode& leaf, ValueView element) {
 }
 
 Status apply_pull(const UpdateNode& leaf, Elements& elements) {
-  ValueSet pulled_values;
+  ValueSet pulled_values(document::ValueLess{leaf.collation});
   if (leaf.kind == UpdateKind::pull_all) {
     for (const Field& field : leaf.operand.as_document()) pulled_values.insert(field.value);
   }
@@ -201,10 +202,10 @@ Status apply_array_operator(const UpdateNode& leaf, std::string_view name, Value
   Elements elements;
   append_elements(elements, current);
   if (leaf.kind == UpdateKind::push) {
-    apply_push(leaf.operand, elements);
+    apply_push(leaf.operand, leaf.collation, elements);
     RETURN_IF_ERROR(WorkBudget::charge_match_steps(0));
   } else if (leaf.kind == UpdateKind::add_to_set) {
-    apply_add_to_set(leaf.operand, elements);
+    apply_add_to_set(leaf.operand, leaf.collation, elements);
   } else if (leaf.kind != UpdateKind::pop) {
     RETURN_IF_ERROR(apply_pull(leaf, elements));
   } else if (!elements.empty()) {

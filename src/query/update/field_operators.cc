@@ -107,8 +107,9 @@ Status apply_operator(const UpdateNode& leaf, std::string_view name, ValueView c
     case UpdateKind::minimum:
     case UpdateKind::maximum: {
       const int replacing_order = leaf.kind == UpdateKind::minimum ? -1 : 1;
-      const bool replaces = current.is_missing() ||
-                            document::compare_values(leaf.operand, current) == replacing_order;
+      const bool replaces =
+          current.is_missing() ||
+          document::compare_values(leaf.operand, current, leaf.collation) == replacing_order;
       output.append_value(name, replaces ? leaf.operand : current);
       return {};
     }

@@ -43,6 +43,8 @@ enum class UpdateKind : std::uint8_t {
 struct UpdateNode {
   std::string_view name;
   UpdateKind kind = UpdateKind::fields;
+  // Of a leaf.
+  Collation collation;
   // The operator's argument; for rename_target, unused.
   ValueView operand;
   // The whole path that created the node; for rename_target, that of the source.
@@ -63,7 +65,8 @@ struct UpdateTree {
 };
 
 // Parses a document of update operators.
-Result<UpdateTree> parse_update_operators(DocumentView update, DocumentView array_filters);
+Result<UpdateTree> parse_update_operators(DocumentView update, DocumentView array_filters,
+                                          Collation collation);
 
 // The order of children: bytewise, except that of two names that start with 1 to 9 the shorter is
 // first.

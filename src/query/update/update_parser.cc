@@ -74,6 +74,8 @@ bool is_valid_identifier(std::string_view name) {
 
 class UpdateParser {
  public:
+  explicit UpdateParser(Collation collation) : collation_(collation) {}
+
   Result<UpdateTree> parse(DocumentView update, DocumentView array_filters) {
     for (const Field& filter : array_filters) RETURN_IF_ERROR(add_array_filter(filter.value));
     std::uint32_t seen_operators = 0;
@@ -117,7 +119,8 @@ class UpdateParser {
     if (!filter.is_document()) {
       return make_error(ErrorCode::type_mismatch, "each element of arrayFilters must be an object");
     }
-    ASSIGN_OR_RETURN(MatchNode condition, parse_filter_for_planning(filter.as_document()));
+    ASSIGN_OR_RETURN(MatchNode condition,
+                     parse_filter_for_planning(filter.as_document(), collation_));
     std::optional<std::string_view> identifier;
     RETURN_IF_ERROR(find_identifier(condition, identifier));
     if (!identifier) {
@@ -169,7 +172,8 @@ class UpdateParser {
   Status add_operator(UpdateKind kind, const Field& argument) {
     if (kind == UpdateKind::rename_target) return add_rename(argument.name, argument.value);
     RETURN_IF_ERROR(check_path(argument.name));
-    UpdateNode leaf{.kind = kind, .operand = argument.value, .path = argument.name};
+    UpdateNode leaf{
+        .kind = kind, .collation = collation_, .operand = argument.value, .path = argument.name};
     RETURN_IF_ERROR(prepare_operator(leaf));
     return add_leaf(argument.name, std::move(leaf));
   }
@@ -213,6 +217,7 @@ class UpdateParser {
   std::pair<UpdateNode*, bool> find_or_add_child(UpdateNode& parent, std::string_view name,
                                                  std::string_view prefix);
 
+  Collation collation_;
   UpdateTree tree_;
   std::size_t path_count_ = 0;
   std::map<std::string_view, ArrayFilter> filters_;
@@ -277,8 +282,9 @@ bool precedes_update_name(std::string_view left, std::string_view right) {
   return get_order_key(left) < get_order_key(right);
 }
 
-Result<UpdateTree> parse_update_operators(DocumentView update, DocumentView array_filters) {
-  return UpdateParser().parse(update, array_filters);
+Result<UpdateTree> parse_update_operators(DocumentView update, DocumentView array_filters,
+                                          Collation collation) {
+  return UpdateParser(collation).parse(update, array_filters);
 }
 
 Status add_update_child(UpdateNode& parent, const UpdateNode& child) {

@@ -52,8 +52,8 @@ class FilterValidator final : public Validator {
         checks_invalid_documents_(get_level(options) == "strict"),
         refuses_writes_(get_action(options) == "error") {}
 
-  Status parse_conditions() {
-    const QueryContext context;
+  Status parse_conditions(Collation collation) {
+    const QueryContext context{.collation = collation};
     ASSIGN_OR_RETURN(root_, parse_filter(DocumentView(filter_), {&context}));
     return {};
   }
@@ -139,7 +139,8 @@ bool are_options_equivalent(DocumentView left, DocumentView right) {
                                     right.get("validator").as_document().as_value());
 }
 
-Result<std::shared_ptr<const Validator>> Validator::compile(DocumentView options) {
+Result<std::shared_ptr<const Validator>> Validator::compile(DocumentView options,
+                                                            Collation collation) {
   const ValueView filter = options.get("validator");
   if (!filter.is_document() || filter.as_document().empty()) return nullptr;
   if (options.bytes().size() > max_collection_options_bytes) {
@@ -151,7 +152,7 @@ Result<std::shared_ptr<const Validator>> Validator::compile(DocumentView options
                       term);
   }
   auto validator = std::make_shared<FilterValidator>(options);
-  RETURN_IF_ERROR(validator->parse_conditions());
+  RETURN_IF_ERROR(validator->parse_conditions(collation));
   if (get_level(options) == "off") return nullptr;
   return std::shared_ptr<const Validator>(std::move(validator));
 }

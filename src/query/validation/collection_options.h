@@ -26,7 +26,8 @@ bool are_options_equivalent(DocumentView left, DocumentView right);
 class Validator {
  public:
   // Fails if `options` are invalid. Returns null if they accept every document.
-  static Result<std::shared_ptr<const Validator>> compile(DocumentView options);
+  static Result<std::shared_ptr<const Validator>> compile(DocumentView options,
+                                                          Collation collation = {});
   virtual ~Validator() = default;
 
   // False if a failure of check_write is only to be logged.

@@ -28,13 +28,16 @@ std::string describe_collection(const Services& services,
   builder.append_string("name", messages::get_collection_part(metadata.name()))
       .append_string("type", "collection");
   if (is_name_only) return builder.finish();
-  return builder.append_document("options", DocumentView(metadata.options()))
+  const DocumentView collation(metadata.collation());
+  builder.begin_document("options").append_fields(DocumentView(metadata.options()));
+  if (!collation.empty()) builder.append_document("collation", collation);
+  return builder.end_nested()
       .begin_document("info")
       .append_boolean("readOnly", false)
       .append_binary("uuid", make_collection_uuid(services, metadata.incarnation()),
                      document::uuid_binary_subtype)
       .end_nested()
-      .append_document("idIndex", DocumentView(query::make_id_index().document))
+      .append_document("idIndex", DocumentView(query::make_id_index(collation).document))
       .finish();
 }
 
@@ -86,12 +89,9 @@ Task<Status> run_create(Context& context) {
   arguments.refuse_fields({"capped", "size", "max", "viewOn", "pipeline", "timeseries",
                            "clusteredIndex", "expireAfterSeconds", "changeStreamPreAndPostImages",
                            "encryptedFields", "storageEngine", "indexOptionDefaults"});
-  arguments.refuse_collation();
-  if (const ValueView collation = arguments.get_value("collation"); collation.is_document()) {
-    Arguments fields("create.collation", collation.as_document());
-    fields.require_fields({"locale"});
-    if (Status status = fields.finish(); !status.ok()) arguments.record_error(status.error());
-  }
+  const document::Collation collation = arguments.get_collation().value_or(document::Collation());
+  if (arguments.get_value("collation").is_identical(DocumentView().as_value()))
+    arguments.record_error(make_error(ErrorCode{40414}, "create.collation.locale is required"));
   arguments.get_boolean_or_number("capped");
   std::string options = read_collection_options(arguments);
   // MongoDB ignores it too.
@@ -110,10 +110,14 @@ Task<Status> run_create(Context& context) {
     CO_ASSIGN_OR_RETURN(const auto index,
                         co_await run_query_step(context.services.runtime, id_index.bytes().size(),
                                                 std::move(parse)));
-    if (index.fields != query::make_id_index().fields) {
-      co_return make_error(ErrorCode::bad_value, "create.idIndex must have the key {{_id: 1}}");
+    if (index.name != "_id_" ||
+        (index.has_collation_option && index.get_collation() != collation)) {
+      co_return make_error(
+          ErrorCode::bad_value,
+          "create.idIndex must have the key {{_id: 1}} and the collation of the collection");
     }
   }
+  CO_RETURN_IF_ERROR(co_await require_collation_support(context, collation));
   CO_RETURN_IF_ERROR(co_await check_collection_options(context, options));
   if (!DocumentView(options).get("validator").as_document().empty()) {
     CO_RETURN_IF_ERROR(co_await require_finalized_upgrade(context, "a validator"));
@@ -128,11 +132,12 @@ Task<Status> run_create(Context& context) {
     CO_ASSIGN_OR_RETURN(PendingCollection* const pending, co_await add_pending_collection(context));
     if (pending != nullptr) {
       pending->options = std::move(options);
+      pending->collation = collation;
       co_return {};
     }
   }
-  CO_RETURN_IF_ERROR(
-      co_await create_collection(context, context.request.collection_name, std::move(options)));
+  CO_RETURN_IF_ERROR(co_await create_collection(context, context.request.collection_name,
+                                                std::move(options), collation));
   co_return {};
 }
 

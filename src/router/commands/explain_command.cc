@@ -1,7 +1,9 @@
 #include "router/auth/auth.h"
 #include "router/commands/command_table.h"
 #include "router/commands/handlers.h"
+#include "router/dispatch/config_calls.h"
 #include "router/protocol/namespace_name.h"
+#include "router/read/collection_source.h"
 #include "router/read/query_plan.h"
 #include "router/read/shard_scan.h"
 #include "router/write/write_command.h"
@@ -23,6 +25,7 @@ Result<QueryPlan> plan_write(Context& context, Result<WriteCommand> command) {
   plan.scan.mutable_sort()->assign(get_optional_bytes(statement.sort));
   plan.scan.mutable_let_variables()->assign(get_optional_bytes(command->let_variables));
   plan.scan.set_hint(statement.hint);
+  plan.collation = statement.collation;
   plan.scan.set_limit(statement.is_multi ? 0 : 1);
   return plan;
 }
@@ -107,10 +110,7 @@ void append_execution(Context& context, const QueryPlan& plan, const Statistics&
   reply.end_nested().end_nested().end_nested();
 }
 
-}  // namespace
-
-Task<Status> explain_request(Context& context, bool includes_execution) {
-  CO_ASSIGN_OR_RETURN(QueryPlan plan, co_await plan_request(context));
+Task<Status> explain_plan(Context& context, QueryPlan& plan, bool includes_execution) {
   plan.scan.set_explain(true);
   const std::unique_ptr<ShardScan> owned_scan = co_await open_shard_scan(context, plan);
   ShardScan& scan = *owned_scan;
@@ -130,6 +130,18 @@ Task<Status> explain_request(Context& context, bool includes_execution) {
     context.reply.append_string("warning", "the command is omitted because of its size");
   }
   co_return {};
+}
+
+}  // namespace
+
+Task<Status> explain_request(Context& context, bool includes_execution) {
+  CO_ASSIGN_OR_RETURN(QueryPlan plan, co_await plan_request(context));
+  CO_RETURN_IF_ERROR(co_await require_collation_support(context, plan.get_collation()));
+  while (true) {
+    Status status = co_await explain_plan(context, plan, includes_execution);
+    if (status.ok() || status.error().code != plan_needs_resolution) co_return status;
+    CO_ASSIGN_OR_RETURN(plan, co_await resolve_plan(context, plan));
+  }
 }
 
 Task<Status> run_explain(Context& context) {

@@ -45,6 +45,7 @@ Result<Specifications> parse_specifications(DocumentView documents, bool ignores
     if (!document.is_document()) break;
     ASSIGN_OR_RETURN(auto index, query::IndexSpecification::parse(document.as_document(),
                                                                   ignores_unknown_options));
+    RETURN_IF_ERROR(index.check_collation_version());
     indexes.push_back(std::move(index));
   }
   return indexes;
@@ -72,6 +73,8 @@ Task<Result<Specifications>> parse_new_indexes(Context& context) {
   CO_RETURN_IF_ERROR(arguments.finish());
   if (indexes.empty())
     co_return make_error(ErrorCode::bad_value, "Must specify at least one index to create");
+  for (const query::IndexSpecification& index : indexes)
+    CO_RETURN_IF_ERROR(co_await require_collation_support(context, index.get_collation()));
   co_return indexes;
 }
 
@@ -81,7 +84,10 @@ Status select_new_indexes(const routing::CollectionMetadata& metadata,
   ASSIGN_OR_RETURN(Specifications existing, messages::parse_indexes(metadata));
   ASSIGN_OR_RETURN(const auto pattern,
                    document::ShardKeyPattern::parse(DocumentView(metadata.shard_key())));
-  for (const query::IndexSpecification& index : indexes) {
+  for (query::IndexSpecification index : indexes) {
+    if (!index.has_collation_option && !metadata.collation().empty()) {
+      ASSIGN_OR_RETURN(index, index.replace_collation(DocumentView(metadata.collation())));
+    }
     ASSIGN_OR_RETURN(const bool is_new, query::check_new_index(index, existing));
     if (!is_new) continue;
     if (metadata.is_sharded()) RETURN_IF_ERROR(query::check_index_for_sharding(index, pattern));
@@ -174,6 +180,7 @@ Task<Result<IndexCreation>> define_indexes(Context& context, const Specification
     CO_ASSIGN_OR_RETURN(metadata, co_await read_lasting_metadata(context));
   } else {
     metadata.set_shard_key(std::string(document::ShardKeyPattern().get_document().bytes()));
+    metadata.set_collation(pending->collation.format_specification());
     for (const std::string& index : pending->indexes)
       metadata.add_indexes()->set_specification(index);
   }

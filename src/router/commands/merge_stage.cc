@@ -35,7 +35,8 @@ struct MergedDocument {
 using Batch = std::vector<MergedDocument>;
 
 // Sets or checks the fields of `on`, which must identify one document on one shard.
-Status resolve_paths(const routing::CollectionMetadata& metadata, MergeSpecification& merge) {
+Status resolve_paths(const routing::CollectionMetadata& metadata, document::Collation collation,
+                     MergeSpecification& merge) {
   ASSIGN_OR_RETURN(const auto pattern,
                    document::ShardKeyPattern::parse(DocumentView(metadata.shard_key())));
   std::set<std::string> key_paths{"_id"};
@@ -47,15 +48,15 @@ Status resolve_paths(const routing::CollectionMetadata& metadata, MergeSpecifica
   for (const query::IndexSpecification& index : indexes) {
     std::set<std::string> index_paths;
     for (const query::IndexField& field : index.fields) index_paths.insert(field.path);
-    if (index.is_unique && index.partial_filter.empty() &&
+    if (index.is_unique && index.partial_filter.empty() && index.get_collation() == collation &&
         std::ranges::equal(merge.paths, index_paths)) {
       return {};
     }
   }
-  return make_error(
-      no_unique_index,
-      "$merge.on must be the shard key and _id of {}, or the fields of a unique index",
-      metadata.name());
+  return make_error(no_unique_index,
+                    "$merge.on must be the shard key and _id of {}, or the fields of a unique "
+                    "index with the collation of the pipeline",
+                    metadata.name());
 }
 
 // Turns documents into statements, in the background.
@@ -94,12 +95,13 @@ struct Preparation {
 class MergeWriter {
  public:
   MergeWriter(Context& context, std::string target, MergeSpecification merge,
-              DocumentView let_variables, bool bypasses_validation)
+              DocumentView let_variables, document::Collation collation, bool bypasses_validation)
       : context_(context),
         target_(std::move(target)),
         matched_action_(merge.matched_action),
         unmatched_action_(merge.unmatched_action),
         let_variables_(let_variables),
+        collation_(collation),
         bypasses_validation_(bypasses_validation),
         preparation_(std::make_shared<Preparation>(std::move(merge))) {}
   MergeWriter(const MergeWriter&) = delete;
@@ -158,6 +160,7 @@ class MergeWriter {
       command.statements.push_back({.kind = messages::STATEMENT_KIND_UPDATE,
                                     .document = DocumentView(merged.update.change),
                                     .filter = DocumentView(merged.update.filter),
+                                    .collation = collation_,
                                     .is_pipeline = matched_action_ == MatchedAction::pipeline});
     }
     CO_RETURN_IF_ERROR(co_await execute_command(command));
@@ -203,6 +206,7 @@ class MergeWriter {
   MatchedAction matched_action_;
   UnmatchedAction unmatched_action_;
   DocumentView let_variables_;
+  document::Collation collation_;
   bool bypasses_validation_;
   // Shared with the job of a step, which outlives this object if the command is cancelled.
   std::shared_ptr<Preparation> preparation_;
@@ -235,9 +239,10 @@ Task<Status> run_merge_stage(Context& context, const QueryPlan& plan, DocumentSo
     return MergeSpecification::parse(holder.get_first_field().value, query_context);
   };
   const std::string holder = document::Builder().append_value("", operand).finish();
-  CO_ASSIGN_OR_RETURN(MergeSpecification merge,
-                      co_await compile_stages<MergeSpecification>(
-                          context, plan.scan.let_variables(), holder, parse));
+  CO_ASSIGN_OR_RETURN(
+      MergeSpecification merge,
+      co_await compile_stages<MergeSpecification>(
+          context, {plan.scan.let_variables(), plan.get_collation()}, holder, parse));
   const bool bypasses_validation = context.request.body.get("bypassDocumentValidation").is_truthy();
   CO_ASSIGN_OR_RETURN(std::string target, authorize_target(context, merge, bypasses_validation));
   CO_ASSIGN_OR_RETURN(const auto catalog, co_await list_collections(context, "", target));
@@ -245,11 +250,12 @@ Task<Status> run_merge_stage(Context& context, const QueryPlan& plan, DocumentSo
   metadata.set_name(target);
   metadata.set_shard_key(std::string(document::ShardKeyPattern().get_document().bytes()));
   if (!catalog.collections().empty()) metadata = catalog.collections(0).metadata();
-  CO_RETURN_IF_ERROR(resolve_paths(metadata, merge));
+  CO_RETURN_IF_ERROR(resolve_paths(metadata, plan.get_collation(), merge));
 
   context.admission.is_bulk = true;
   MergeWriter writer(context, std::move(target), std::move(merge),
-                     DocumentView(plan.scan.let_variables()), bypasses_validation);
+                     DocumentView(plan.scan.let_variables()), plan.get_collation(),
+                     bypasses_validation);
   Status status;
   while (status.ok() && !source.is_exhausted()) {
     std::vector<std::string> documents;

@@ -6,6 +6,7 @@
 #include "router/commands/handlers.h"
 #include "router/commands/merge_stage.h"
 #include "router/protocol/namespace_name.h"
+#include "router/read/collection_source.h"
 #include "router/read/cursor_reply.h"
 #include "router/read/point_read.h"
 #include "router/read/query_plan.h"
@@ -112,8 +113,9 @@ ValueView split_merge_stage(DocumentView stages, std::string& earlier_stages) {
   return operand;
 }
 
-Task<Status> reply_after_merge(Context& context, const QueryPlan& plan, ValueView operand,
+Task<Status> reply_after_merge(Context& context, QueryPlan plan, ValueView operand,
                                std::optional<std::vector<std::string>> input) {
+  CO_RETURN_IF_ERROR(co_await pin_collation(context, plan));
   CO_ASSIGN_OR_RETURN(const std::unique_ptr<DocumentSource> source,
                       co_await open_source(context, plan, std::move(input)));
   CO_RETURN_IF_ERROR(co_await run_merge_stage(context, plan, *source, operand));

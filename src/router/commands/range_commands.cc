@@ -163,6 +163,21 @@ Status encode_move_chunk(Arguments& arguments, const ShardKeyPattern& pattern,
   return {};
 }
 
+// Keys hold the bytes of strings. As in MongoDB, the client must state that if it differs from the
+// collection's default.
+Task<Status> check_shard_key_collation(Context& context,
+                                       std::optional<document::Collation> collation) {
+  if (collation && collation->is_simple()) co_return Status();
+  if (!collation) {
+    CO_ASSIGN_OR_RETURN(const CollectionView view,
+                        co_await revalidate_collection(context, context.request.collection_name));
+    if (view.get_collation().empty()) co_return Status();
+  }
+  co_return make_error(ErrorCode::bad_value,
+                       "the shard key of {} requires the option collation: {{locale: 'simple'}}",
+                       context.request.collection_name);
+}
+
 }  // namespace
 
 Task<Status> run_enable_sharding(Context& context) {
@@ -189,12 +204,13 @@ Task<Status> run_shard_collection(Context& context) {
   request.set_is_unique(arguments.get_boolean_or_number("unique"));
   const std::int64_t range_count = arguments.get_count("numInitialChunks").value_or(0);
   arguments.refuse_fields({"presplitHashedZones", "timeseries"});
-  arguments.refuse_collation();
+  const std::optional<document::Collation> collation = arguments.get_collation();
   CO_RETURN_IF_ERROR(arguments.finish());
   if (range_count > messages::max_initial_range_count) {
     co_return make_error(ErrorCode::invalid_options, "numInitialChunks={} exceeds {}", range_count,
                          messages::max_initial_range_count);
   }
+  CO_RETURN_IF_ERROR(co_await check_shard_key_collation(context, collation));
   request.set_initial_range_count(range_count);
   CO_ASSIGN_OR_RETURN(const ShardKeyPattern pattern, ShardKeyPattern::parse(key));
   request.mutable_shard_key()->assign(pattern.get_document().bytes());

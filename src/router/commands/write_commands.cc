@@ -1,4 +1,5 @@
 #include "router/commands/handlers.h"
+#include "router/dispatch/config_calls.h"
 #include "router/evaluation.h"
 #include "router/protocol/client_error.h"
 #include "router/protocol/namespace_name.h"
@@ -131,6 +132,14 @@ class WriteOperation final : public Operation {
         if (!command_.ok()) return std::move(command_).error();
         RETURN_IF_ERROR(authorize_options(context_, *command_));
         pin_variables(context_, *command_, variables_);
+        stage_ = Stage::checked;
+        for (const WriteStatement& statement : command_->statements) {
+          if (statement.collation && !statement.collation->is_simple())
+            return require_collation_support(context_, *statement.collation);
+        }
+        [[fallthrough]];
+      case Stage::checked:
+        RETURN_IF_ERROR(std::exchange(task_status, {}));
         if (context_.transaction) {
           stage_ = Stage::executing_in_transaction;
           return execute_transaction_write(context_, *command_);
@@ -159,6 +168,7 @@ class WriteOperation final : public Operation {
   enum class Stage : std::uint8_t {
     unstarted,
     parsed,
+    checked,
     executing,
     executing_in_transaction,
     replying

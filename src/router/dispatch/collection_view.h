@@ -16,6 +16,11 @@ struct CollectionView {
   std::shared_ptr<const document::ShardKeyPattern> pattern;
 
   bool exists() const { return table != nullptr; }
+  // Returns the specification of the default collation, which is empty for the simple one.
+  document::DocumentView get_collation() const {
+    return exists() ? document::DocumentView(table->get_metadata().collation())
+                    : document::DocumentView();
+  }
   // True if both views name the same incarnation under the same shard key.
   bool has_same_keys(const CollectionView& other) const {
     return exists() && other.exists() &&

@@ -21,9 +21,11 @@ Task<Result<CollectionView>> revalidate_collection(Context& context, std::string
 }
 
 Task<Result<messages::CollectionChangeReply>> create_collection(Context& context, std::string name,
-                                                                std::string options) {
+                                                                std::string options,
+                                                                document::Collation collation) {
   messages::CreateCollectionRequest request;
   request.set_options(std::move(options));
+  request.set_collation(collation.format_specification());
   request.set_name(name);
   Result<messages::CollectionChangeReply> reply =
       co_await call_config(context, methods::create_collection, request);
@@ -40,6 +42,11 @@ Task<Status> require_finalized_upgrade(Context& context, std::string_view featur
                        "{} is available only after the upgrade; upgrade every node, and run "
                        "'waybill cluster finalize-upgrade'",
                        feature);
+}
+
+Task<Status> require_collation_support(Context& context, document::Collation collation) {
+  if (collation.is_simple()) co_return Status();
+  co_return co_await require_finalized_upgrade(context, "a collation");
 }
 
 Task<> observe_collection_change(Context& context, std::string name,

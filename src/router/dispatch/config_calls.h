@@ -62,10 +62,14 @@ Task<Result<CollectionView>> revalidate_collection(Context& context, std::string
 // Creates the collection unless it exists.
 // See CreateCollectionRequest for `options`.
 Task<Result<messages::CollectionChangeReply>> create_collection(Context& context, std::string name,
-                                                                std::string options = {});
+                                                                std::string options = {},
+                                                                document::Collation collation = {});
 
 // Fails unless every node understands the formats of this release, which `feature` needs.
 Task<Status> require_finalized_upgrade(Context& context, std::string_view feature);
+
+// A shard of an earlier release would ignore any other collation than the simple one.
+Task<Status> require_collation_support(Context& context, document::Collation collation);
 
 // Brings this router's table of `name` up to a change that the config service has confirmed.
 Task<> observe_collection_change(Context& context, std::string name,

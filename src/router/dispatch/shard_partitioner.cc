@@ -83,8 +83,9 @@ const ShardPartitioner::Ownership& ShardPartitioner::get_ownership(
 }
 
 query::KeySelection select_routed_keys(document::DocumentView filter,
-                                       const document::ShardKeyPattern& pattern) {
-  query::KeySelection selection = query::select_keys(filter, pattern);
+                                       const document::ShardKeyPattern& pattern,
+                                       document::Collation collation) {
+  query::KeySelection selection = query::select_keys(filter, pattern, collation);
   // No encoded key starts with a zero byte.
   if (selection.intervals.empty()) selection = {{{"", "\x01"}}};
   return selection;

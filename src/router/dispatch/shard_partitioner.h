@@ -58,7 +58,8 @@ class ShardPartitioner {
 // Like query::select_keys, but never returns an empty set: a filter that cannot match gets an
 // interval without keys, so that a shard still checks the routing version and the syntax.
 query::KeySelection select_routed_keys(document::DocumentView filter,
-                                       const document::ShardKeyPattern& pattern);
+                                       const document::ShardKeyPattern& pattern,
+                                       document::Collation collation);
 
 void copy_intervals(const IntervalSet& intervals,
                     google::protobuf::RepeatedPtrField<messages::Interval>& target);

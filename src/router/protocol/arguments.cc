@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "query/arithmetic.h"
-#include "query/index_specification.h"
 
 namespace waybill::router {
 namespace {
@@ -116,9 +115,13 @@ void Arguments::refuse_booleans(std::initializer_list<std::string_view> names) {
   }
 }
 
-void Arguments::refuse_collation() {
-  if (!query::is_simple_collation(get_document("collation").as_value()))
-    refuse_fields({"collation"});
+std::optional<document::Collation> Arguments::get_collation() {
+  const DocumentView specification = get_document("collation");
+  if (specification.empty()) return std::nullopt;
+  Result<document::Collation> collation = document::parse_current_collation(specification);
+  if (collation.ok()) return *collation;
+  record_error(std::move(collation).error());
+  return std::nullopt;
 }
 
 std::vector<document::Field> Arguments::take_unread_fields() {

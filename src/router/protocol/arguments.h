@@ -10,6 +10,7 @@
 
 #include "base/result.h"
 #include "document/bson.h"
+#include "document/collation.h"
 
 namespace waybill::router {
 
@@ -51,8 +52,8 @@ class Arguments {
   void refuse_fields(std::initializer_list<std::string_view> names);
   // For unsupported boolean options: each must be absent or false.
   void refuse_booleans(std::initializer_list<std::string_view> names);
-  // Accepts only the simple binary collation.
-  void refuse_collation();
+  // Reads `collation`. Without one, the collection's default applies.
+  std::optional<document::Collation> get_collation();
 
   // For a command whose further fields are a filter.
   std::vector<document::Field> take_unread_fields();

@@ -10,16 +10,24 @@
 
 namespace waybill::router {
 
-// Returns `compile(stages, query context)` under `let_variables`, in the background if it is slow.
+// The part of a query::QueryContext that outlives a command.
+struct StageEnvironment {
+  std::string let_variables;
+  document::Collation collation;
+};
+
+// Returns `compile(stages, query context)` in `environment`, in the background if it is slow.
 template <typename Compiled>
-Task<Result<Compiled>> compile_stages(Context& context, std::string_view let_variables,
+Task<Result<Compiled>> compile_stages(Context& context, StageEnvironment environment,
                                       std::string_view stages, auto compile) {
+  const std::size_t byte_count = stages.size() + environment.let_variables.size();
   return run_query_step(
-      context.services.runtime, stages.size() + let_variables.size(),
-      [compile, owned_stages = std::string(stages), variables = std::string(let_variables),
+      context.services.runtime, byte_count,
+      [compile, owned_stages = std::string(stages), owned_environment = std::move(environment),
        base_context = context.make_query_context()]() -> Result<Compiled> {
         query::QueryContext query_context = base_context;
-        query_context.let_variables = DocumentView(variables);
+        query_context.let_variables = DocumentView(owned_environment.let_variables);
+        query_context.collation = owned_environment.collation;
         return compile(DocumentView(owned_stages), query_context);
       });
 }

@@ -11,14 +11,15 @@ namespace waybill::router {
 
 using document::DocumentView;
 
-KeyWindows::KeyWindows(std::string filter, const document::ShardKeyPattern& pattern,
-                       bool may_divide)
+KeyWindows::KeyWindows(std::string filter, document::Collation collation,
+                       const document::ShardKeyPattern& pattern, bool may_divide)
     : filter_(std::make_unique<const std::string>(std::move(filter))),
-      selection_(select_routed_keys(DocumentView(*filter_), pattern)),
+      selection_(select_routed_keys(DocumentView(*filter_), pattern, collation)),
       has_all_keys_(selection_.has_all_keys()),
       end_index_(selection_.intervals.size()) {
   if (end_index_ <= max_interval_count) return;
-  is_divided_ = may_divide && (selection_.is_exact || index_listed_values(pattern));
+  is_divided_ = may_divide &&
+                (selection_.is_exact || (collation.is_simple() && index_listed_values(pattern)));
   selection_.are_document_keys &= is_divided_;
   if (!is_divided_ && end_index_ > max_undivided_count) merge_intervals();
 }
@@ -36,11 +37,13 @@ void KeyWindows::merge_intervals() {
 }
 
 Task<KeyWindows> KeyWindows::plan(Runtime& runtime, std::string_view filter,
-                                  const CollectionView& view, bool may_divide) {
-  return run_query_step(runtime, filter.size(),
-                        [owned_filter = std::string(filter), pattern = view.pattern, may_divide] {
-                          return KeyWindows(owned_filter, *pattern, may_divide);
-                        });
+                                  document::Collation collation, const CollectionView& view,
+                                  bool may_divide) {
+  return run_query_step(
+      runtime, filter.size(),
+      [owned_filter = std::string(filter), collation, pattern = view.pattern, may_divide] {
+        return KeyWindows(owned_filter, collation, *pattern, may_divide);
+      });
 }
 
 bool KeyWindows::index_listed_values(const document::ShardKeyPattern& pattern) {

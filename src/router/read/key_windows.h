@@ -25,11 +25,13 @@ class KeyWindows {
 
   KeyWindows() = default;
   // Plans one window unless `may_divide`. Takes time in proportion to the filter's size.
-  KeyWindows(std::string filter, const document::ShardKeyPattern& pattern, bool may_divide);
+  KeyWindows(std::string filter, document::Collation collation,
+             const document::ShardKeyPattern& pattern, bool may_divide);
 
   // Constructs it in the background if the filter is large.
   static Task<KeyWindows> plan(Runtime& runtime, std::string_view filter,
-                               const CollectionView& view, bool may_divide);
+                               document::Collation collation, const CollectionView& view,
+                               bool may_divide);
 
   // If so, each window must be read in key order: its filter may not bound an index.
   bool is_divided() const { return is_divided_; }

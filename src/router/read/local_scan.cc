@@ -82,7 +82,8 @@ class ScanEvaluation {
   Status compile() {
     const DocumentView filter(scan_.filter());
     ASSIGN_OR_RETURN(matcher_, query::Matcher::compile(filter, query_context_));
-    ASSIGN_OR_RETURN(sort_, query::Sort::compile(DocumentView(scan_.sort())));
+    ASSIGN_OR_RETURN(sort_,
+                     query::Sort::compile(DocumentView(scan_.sort()), query_context_.collation));
     ASSIGN_OR_RETURN(projection_, query::Projection::compile(DocumentView(scan_.projection()),
                                                              filter, query_context_));
     if (!scan_.stages().empty()) {
@@ -152,8 +153,10 @@ Task<Result<std::vector<std::string>>> filter_documents(Context& context, std::s
 
 Task<Status> LocalScan::fetch_documents(Context& context, std::size_t /*requested_count*/,
                                         std::vector<std::string>& output) {
-  auto evaluation = std::make_shared<ScanEvaluation>(std::move(scan_), context.make_query_context(),
-                                                     std::move(documents_));
+  query::QueryContext query_context = context.make_query_context();
+  query_context.collation = collation_;
+  auto evaluation =
+      std::make_shared<ScanEvaluation>(std::move(scan_), query_context, std::move(documents_));
   while (!evaluation->is_complete()) {
     CO_RETURN_IF_ERROR(co_await run_evaluation_step(
         context, std::bind_front(&ScanEvaluation::advance, evaluation)));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "document/collation.h"
 #include "messages/shard.pb.h"
 #include "router/read/document_source.h"
 
@@ -13,8 +14,9 @@ Task<Result<std::vector<std::string>>> filter_documents(Context& context, std::s
 // all results. It reports a query's syntax errors also if there are no documents.
 class LocalScan final : public DocumentSource {
  public:
-  LocalScan(messages::ScanRequest scan, std::vector<std::string> documents)
-      : scan_(std::move(scan)), documents_(std::move(documents)) {}
+  LocalScan(messages::ScanRequest scan, std::vector<std::string> documents,
+            document::Collation collation = {})
+      : scan_(std::move(scan)), documents_(std::move(documents)), collation_(collation) {}
 
   Task<Status> fetch_documents(Context& context, std::size_t requested_count,
                                std::vector<std::string>& output) override;
@@ -24,6 +26,7 @@ class LocalScan final : public DocumentSource {
  private:
   messages::ScanRequest scan_;
   std::vector<std::string> documents_;
+  document::Collation collation_;
   bool is_exhausted_ = false;
 };
 

@@ -135,11 +135,12 @@ class PointRead final : public Operation, rpc::ReplyReader {
 
   // Returns false if the filter has no suitable key.
   bool create_call(const CollectionView& view) {
+    if (!view.get_collation().empty()) return false;
     messages::GetRequest& request = messages_.get_request;
     request.Clear();
     std::string& key = *request.add_keys();
-    std::optional<query::PointKey> point =
-        query::select_point_key(find_->filter, *view.pattern, std::move(key));
+    std::optional<query::PointKey> point = query::select_point_key(
+        find_->filter, *view.pattern, /*is_collated=*/false, std::move(key));
     if (!point || (!point->is_document_key && !find_->is_limited_to_one)) return false;
     const ShardId shard = view.table->find_owner(point->key);
     if (!point->is_document_key) {

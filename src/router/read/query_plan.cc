@@ -5,9 +5,11 @@
 #include "query/sort.h"
 #include "router/catalog/config_collections.h"
 #include "router/context.h"
+#include "router/dispatch/config_calls.h"
 #include "router/dispatch/dispatcher.h"
 #include "router/evaluation.h"
 #include "router/protocol/namespace_name.h"
+#include "router/read/collection_source.h"
 #include "router/read/compile_stages.h"
 #include "router/read/let_variables.h"
 #include "router/read/local_scan.h"
@@ -22,7 +24,7 @@ QueryPlan begin_plan(Request& request) {
   QueryPlan plan{request.collection_name, request.read};
   std::string hint = read_hint(request.arguments);
   if (!hint.empty()) plan.scan.set_hint(std::move(hint));
-  request.arguments.refuse_collation();
+  plan.collation = request.arguments.get_collation();
   return plan;
 }
 
@@ -48,12 +50,14 @@ bool may_use_now(const QueryPlan& plan) {
 }
 
 // Lets the equalities of an $expr select shards and use indexes with arrays.
-Task<std::string> extend_filter(Context& context, const messages::ScanRequest& scan) {
+Task<std::string> extend_filter(Context& context, const messages::ScanRequest& scan,
+                                document::Collation collation) {
   return run_query_step(context.services.runtime,
                         scan.filter().size() + scan.let_variables().size(),
-                        [filter = scan.filter(), variables = scan.let_variables(),
+                        [filter = scan.filter(), collation, variables = scan.let_variables(),
                          query_context = context.make_query_context()]() mutable {
                           query_context.let_variables = DocumentView(variables);
+                          query_context.collation = collation;
                           return query::add_implied_equalities(DocumentView(filter), query_context);
                         });
 }
@@ -184,44 +188,60 @@ Task<Result<QueryPlan>> plan_aggregate(Context& context, DocumentView stages) {
   arguments.get_boolean_or_number("bypassDocumentValidation");
   arguments.ignore_fields({"pipeline", "cursor", "explain"});
   CO_RETURN_IF_ERROR(arguments.finish());
-  CO_ASSIGN_OR_RETURN(query::PipelinePlan pipeline, co_await compile_stages<query::PipelinePlan>(
-                                                        context, plan.scan.let_variables(),
-                                                        stages.bytes(), query::split_pipeline));
-  adopt_pipeline(std::move(pipeline), plan);
+  const auto split_stages = [&] {
+    return compile_stages<query::PipelinePlan>(context,
+                                               {plan.scan.let_variables(), plan.get_collation()},
+                                               stages.bytes(), query::split_pipeline);
+  };
+  Result<query::PipelinePlan> pipeline = co_await split_stages();
+  // Only their validity depends on the collation, as with the order of the boundaries of $bucket.
+  if (!pipeline.ok() && query::depends_on_collation(pipeline.error())) {
+    CO_RETURN_IF_ERROR(co_await pin_collation(context, plan));
+    pipeline = co_await split_stages();
+  }
+  CO_RETURN_IF_ERROR(pipeline);
+  adopt_pipeline(*std::move(pipeline), plan);
   co_return plan;
 }
 
 Task<std::unique_ptr<ShardScan>> open_shard_scan(Context& context, const QueryPlan& plan) {
   messages::ScanRequest scan = plan.scan;
+  if (!plan.get_collation().is_simple())
+    scan.set_collation(plan.get_collation().format_specification());
   if (scan.filter().size() <= max_inline_bytes && scan.filter().find("$expr") != std::string::npos)
-    scan.set_filter(co_await extend_filter(context, scan));
+    scan.set_filter(co_await extend_filter(context, scan, plan.get_collation()));
   auto source = std::make_unique<ShardScan>(context.services.runtime, plan.collection_name,
                                             plan.read, std::move(scan), plan.allows_disk_use);
+  if (!plan.collation) source->assume_default_collation();
   if (plan.allows_partial_results) source->allow_partial_results();
   co_return source;
 }
 
+Task<Result<std::unique_ptr<DocumentSource>>> open_router_stages(
+    Context& context, const QueryPlan& plan, std::unique_ptr<DocumentSource> scan) {
+  if (plan.router_stages.empty()) co_return scan;
+  const QueryScope scope{plan.collection_name.substr(0, plan.collection_name.find('.')),
+                         plan.read,
+                         {plan.scan.let_variables(), plan.get_collation()},
+                         plan.allows_disk_use};
+  co_return co_await open_stages(context, scope, std::move(scan), DocumentView(plan.router_stages));
+}
+
 Task<Result<std::unique_ptr<DocumentSource>>> open_source(
     Context& context, const QueryPlan& plan, std::optional<std::vector<std::string>> input) {
+  CO_RETURN_IF_ERROR(co_await require_collation_support(context, plan.get_collation()));
   if (!plan.reads_collection) input = {std::string(DocumentView().bytes())};
   if (!input && is_config_collection(plan.collection_name)) {
     CO_ASSIGN_OR_RETURN(input, co_await read_config_collection(context, plan.collection_name,
                                                                DocumentView(plan.scan.filter())));
   }
-  std::unique_ptr<DocumentSource> source;
-  if (input) {
-    // A stream opens a source for each batch, but only its first command has pinned $$NOW.
-    if (context.pinned_clock_offset && may_use_now(plan))
-      CO_RETURN_IF_ERROR(co_await confirm_command_time(context));
-    source = std::make_unique<LocalScan>(plan.scan, std::move(*input));
-  } else {
-    source = co_await open_shard_scan(context, plan);
-  }
-  if (plan.router_stages.empty()) co_return source;
-  const QueryScope scope{plan.collection_name.substr(0, plan.collection_name.find('.')), plan.read,
-                         plan.scan.let_variables(), plan.allows_disk_use};
-  co_return co_await open_stages(context, scope, std::move(source),
-                                 DocumentView(plan.router_stages));
+  if (!input) co_return co_await open_collection_source(context, plan);
+  // A stream opens a source for each batch, but only its first command has pinned $$NOW.
+  if (context.pinned_clock_offset && may_use_now(plan))
+    CO_RETURN_IF_ERROR(co_await confirm_command_time(context));
+  co_return co_await open_router_stages(
+      context, plan,
+      std::make_unique<LocalScan>(plan.scan, std::move(*input), plan.get_collation()));
 }
 
 }  // namespace waybill::router

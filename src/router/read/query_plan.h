@@ -30,6 +30,11 @@ struct QueryPlan {
   // Applied last.
   std::uint64_t skip = 0;
   std::optional<std::uint64_t> limit;
+  // Absent: that of the collection, which is assumed to be default_collation.
+  std::optional<document::Collation> collation = document::Collation();
+  document::Collation default_collation;
+
+  document::Collation get_collation() const { return collation.value_or(default_collation); }
 };
 
 // Each planner reads its command's arguments and checks that no other remains.
@@ -51,6 +56,10 @@ DocumentView read_sort(Arguments& arguments);
 
 // Returns the plan's scan of its collection, without the router's stages.
 Task<std::unique_ptr<ShardScan>> open_shard_scan(Context& context, const QueryPlan& plan);
+
+// Returns the results of the plan's router stages for the documents of `scan`.
+Task<Result<std::unique_ptr<DocumentSource>>> open_router_stages(
+    Context& context, const QueryPlan& plan, std::unique_ptr<DocumentSource> scan);
 
 // Returns the source of the plan's documents, before skip and limit. `input` replaces the
 // collection's documents if it is set.

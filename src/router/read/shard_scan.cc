@@ -176,16 +176,25 @@ Task<Status> ShardScan::plan_windows(Context& context) {
   spilled_sort_.reset();
   statistics_.clear();
   windows_ = {};
+  CO_ASSIGN_OR_RETURN(const auto collation,
+                      document::Collation::parse(DocumentView(scan_.collation())));
   if (!view_.exists()) {
     // Reports the query's syntax errors.
     messages::ScanRequest request = scan_;
     request.set_filter(filter_);
     std::vector<std::string> documents;
-    co_return co_await LocalScan(std::move(request), {}).fetch_documents(context, 0, documents);
+    co_return co_await LocalScan(std::move(request), {}, collation)
+        .fetch_documents(context, 0, documents);
   }
-  CO_ASSIGN_OR_RETURN(const query::Sort sort, query::Sort::compile(DocumentView(scan_.sort())));
+  if (assumes_default_collation_) {
+    CO_ASSIGN_OR_RETURN(const auto actual, document::Collation::parse(view_.get_collation()));
+    if (actual != collation)
+      co_return make_error(plan_needs_resolution, "{} has another collation", collection_name_);
+  }
+  CO_ASSIGN_OR_RETURN(const query::Sort sort,
+                      query::Sort::compile(DocumentView(scan_.sort()), collation));
   const bool has_free_plan = scan_.hint().empty() && !scan_.explain();
-  windows_ = co_await KeyWindows::plan(runtime_, filter_, view_, has_free_plan);
+  windows_ = co_await KeyWindows::plan(runtime_, filter_, collation, view_, has_free_plan);
   is_ordered_ = !sort.empty();
   key_direction_ = sort.get_scan_direction(*view_.pattern);
   // A positional projection reads the filter, and so does the planner when there is a sort.
@@ -193,7 +202,7 @@ Task<Status> ShardScan::plan_windows(Context& context) {
                      !query::has_positional_field(DocumentView(scan_.projection()));
   // Only a scan has the shard check the time for the router's stages.
   reads_by_key_ = windows_.are_document_keys() && has_free_plan && scan_.sort().empty() &&
-                  scan_.stages().empty() && !scan_.uses_router_time();
+                  scan_.stages().empty() && !scan_.uses_router_time() && collation.is_simple();
   co_return {};
 }
 

@@ -12,6 +12,9 @@ namespace waybill::router {
 
 class SpilledSort;
 
+// The collection is not as the plan has assumed. See collection_source.h.
+inline constexpr ErrorCode plan_needs_resolution{169};
+
 // Reads the matching documents of a collection from its shards, merged in sort order. All progress
 // is kept here, so the scan survives migrations and failovers. It fails with query_plan_killed if
 // the collection is dropped or re-keyed after it has returned a document.
@@ -26,7 +29,7 @@ class ShardScan final : public DocumentSource {
     std::uint64_t examined_documents = 0;
   };
 
-  // `scan` has only the fields that QueryPlan::scan has.
+  // `scan` has only the fields that QueryPlan::scan has, and a collation.
   ShardScan(Runtime& runtime, std::string collection_name, ReadSettings read,
             messages::ScanRequest scan, bool allows_disk_use);
   ~ShardScan() override;
@@ -36,6 +39,8 @@ class ShardScan final : public DocumentSource {
   void allow_packing() override { allows_packing_ = true; }
   // A shard that the scan gives up on then ends only its own part.
   void allow_partial_results() { allows_partial_results_ = true; }
+  // The scan then fails with plan_needs_resolution unless its collation is the collection's.
+  void assume_default_collation() { assumes_default_collation_ = true; }
   bool is_partial() const override { return is_partial_; }
   Status check_document(std::string_view document) const override;
   bool is_exhausted() const override;
@@ -102,6 +107,7 @@ class ShardScan final : public DocumentSource {
   bool allows_disk_use_;
   bool allows_partial_results_ = false;
   bool is_partial_ = false;
+  bool assumes_default_collation_ = false;
   // The direction in which key order is the requested one, if there is one.
   std::optional<document::Direction> key_direction_;
   // Those not yet opened. The streams belong to the last one that was.

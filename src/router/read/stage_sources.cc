@@ -44,7 +44,7 @@ Task<Result<SourcePointer>> open_pipeline(Context& context, const QueryScope& sc
     return query::Pipeline::compile(owned_stages, query_context, resources);
   };
   CO_ASSIGN_OR_RETURN(query::Pipeline pipeline, co_await compile_stages<query::Pipeline>(
-                                                    context, scope.let_variables, stages, compile));
+                                                    context, scope.environment, stages, compile));
   co_return std::make_unique<PipelineSource>(context.services.runtime, std::move(input),
                                              std::move(pipeline), stages.size());
 }
@@ -60,7 +60,7 @@ Task<Result<SourcePointer>> open_join(Context& context, const QueryScope& scope,
   };
   using JoinPointer = std::unique_ptr<query::Join>;
   CO_ASSIGN_OR_RETURN(JoinPointer join, co_await compile_stages<JoinPointer>(
-                                            context, scope.let_variables, stages, compile));
+                                            context, scope.environment, stages, compile));
   CO_ASSIGN_OR_RETURN(std::string collection_name,
                       resolve_foreign_collection(context, scope, join->get_collection()));
   co_return make_join_source(context, scope, std::move(collection_name), std::move(input),
@@ -72,10 +72,10 @@ Task<Result<SourcePointer>> open_union(Context& context, const QueryScope& scope
   CO_ASSIGN_OR_RETURN(const query::NestedPipeline nested, query::parse_union_pipeline(operand));
   CO_ASSIGN_OR_RETURN(const std::string collection_name,
                       resolve_foreign_collection(context, scope, nested.collection));
-  query::Subquery subquery{.let_variables = scope.let_variables};
-  CO_ASSIGN_OR_RETURN(subquery.plan, co_await compile_stages<query::PipelinePlan>(
-                                         context, scope.let_variables, nested.stages.bytes(),
-                                         query::split_pipeline));
+  query::Subquery subquery{.let_variables = scope.environment.let_variables};
+  CO_ASSIGN_OR_RETURN(
+      subquery.plan, co_await compile_stages<query::PipelinePlan>(
+                         context, scope.environment, nested.stages.bytes(), query::split_pipeline));
   CO_ASSIGN_OR_RETURN(SourcePointer source,
                       co_await open_subquery(context, scope, collection_name, std::move(subquery)));
   co_return std::make_unique<UnionSource>(std::move(input), std::move(source));
@@ -124,6 +124,7 @@ Task<Result<SourcePointer>> open_subquery(Context& context, const QueryScope& sc
                                           query::Subquery subquery) {
   QueryPlan plan{collection_name.empty() ? scope.database + ".$cmd.aggregate" : collection_name,
                  scope.read};
+  plan.collation = scope.environment.collation;
   plan.allows_disk_use = scope.allows_disk_use;
   plan.scan.set_let_variables(std::move(subquery.let_variables));
   adopt_pipeline(std::move(subquery.plan), plan);

@@ -9,6 +9,7 @@
 
 #include "query/join/join.h"
 #include "router/protocol/request.h"
+#include "router/read/compile_stages.h"
 #include "router/read/document_source.h"
 
 namespace waybill::router {
@@ -19,7 +20,7 @@ using SourcePointer = std::unique_ptr<DocumentSource>;
 struct QueryScope {
   std::string database;
   ReadSettings read;
-  std::string let_variables;
+  StageEnvironment environment;
   bool allows_disk_use = true;
 };
 

@@ -34,11 +34,14 @@ Task<Status> create_pending_collection(Context& context, Transaction& transactio
   const auto found = transaction.pending_collections.find(name);
   const PendingCollection definition =
       found == transaction.pending_collections.end() ? PendingCollection() : found->second;
-  CO_RETURN_IF_ERROR(co_await create_collection(context, name, definition.options));
+  CO_RETURN_IF_ERROR(
+      co_await create_collection(context, name, definition.options, definition.collation));
   std::vector<query::IndexSpecification> indexes;
   for (const std::string& index : definition.indexes) {
     CO_ASSIGN_OR_RETURN(indexes.emplace_back(),
                         query::IndexSpecification::parse(DocumentView(index)));
+    // The default was applied when the index was defined.
+    indexes.back().has_collation_option = true;
   }
   context.request.collection_name = name;
   if (!indexes.empty()) CO_RETURN_IF_ERROR(co_await create_indexes(context, indexes));

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/hybrid_clock.h"
+#include "document/collation.h"
 #include "messages/transaction.pb.h"
 #include "runtime/condition.h"
 
@@ -16,6 +17,7 @@ namespace waybill::router {
 // What `create` and `createIndexes` have defined in a transaction.
 struct PendingCollection {
   std::string options;
+  document::Collation collation;
   // The documents of query::IndexSpecification.
   std::vector<std::string> indexes;
 };

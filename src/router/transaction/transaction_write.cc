@@ -82,6 +82,7 @@ Task<Status> TransactionWriter::run_statements() {
     CO_RETURN_IF_ERROR(co_await create_pending_collection(context_, transaction_, name));
   while (advance_to_pending()) {
     CO_ASSIGN_OR_RETURN(const CollectionView view, co_await dispatcher_.begin_attempt());
+    CO_RETURN_IF_ERROR(document::Collation::parse(view.get_collation()));
     CO_RETURN_IF_ERROR(
         co_await (view.exists() ? run_keyed_round(view) : handle_absent_collection()));
   }
@@ -140,10 +141,10 @@ Result<bool> TransactionWriter::encode_keyed(const CollectionView& view, std::si
         context_.request.collection_name,
         document::format_value(view.pattern->get_document().as_value()));
   }
-  std::optional<query::PointKey> point = query::select_point_key(statement.filter, *view.pattern);
+  std::optional<query::PointKey> point = select_statement_key(statement, view);
   if (!point || !point->is_document_key || !statement.hint.empty() || statement.is_multi)
     return false;
-  encode_statement(command_, index, message);
+  encode_statement(command_, index, view, message);
   message.set_key(std::move(point->key));
   message.set_is_filter_exact(point->is_exact);
   return true;
@@ -203,6 +204,7 @@ Task<Result<std::vector<std::string>>> TransactionWriter::find_matches(const Col
   request.mutable_sort()->assign(get_optional_bytes(statement.sort));
   request.mutable_let_variables()->assign(get_optional_bytes(command_.let_variables));
   request.set_hint(statement.hint);
+  request.set_collation(get_collation(statement, view).format_specification());
   request.set_projection(make_key_projection(*view.pattern));
   request.set_limit(statement.is_multi ? 0 : 1);
   ShardScan scan(context_.services.runtime, context_.request.collection_name, ReadSettings(),
@@ -221,14 +223,14 @@ Task<Result<std::vector<std::string>>> TransactionWriter::find_matches(const Col
 
 void TransactionWriter::add_upsert(Requests& requests, const CollectionView& view) {
   const std::optional<query::PointKey> point =
-      query::select_point_key(command_.statements[next_index_].filter, *view.pattern);
+      select_statement_key(command_.statements[next_index_], view);
   // Without a shard key in the filter, the collection has one owner.
   const IntervalSet intervals{point ? document::make_prefix_interval(point->key)
                                     : document::KeyInterval()};
   const ShardId shard = view.table->find_owner(intervals.front().min);
   messages::Statement& message =
       *get_request(requests, view, shard).mutable_write()->add_statements();
-  encode_statement(command_, next_index_, message);
+  encode_statement(command_, next_index_, view, message);
   copy_intervals(intervals, *message.mutable_intervals());
 }
 
@@ -268,7 +270,7 @@ Task<Status> TransactionWriter::run_search(CollectionView view) {
           get_request(requests, current, current.table->find_owner(key));
       if (request.matched_keys().empty()) {
         messages::Statement& message = *request.mutable_write()->add_statements();
-        encode_statement(command_, next_index_, message);
+        encode_statement(command_, next_index_, view, message);
         message.set_is_filter_exact(true);
       }
       request.add_matched_keys(key);

@@ -31,11 +31,12 @@ std::optional<document::Field> find_leading_equality(DocumentView filter) {
 bool can_run_concurrently(const Context& context, const WriteStatement& statement,
                           const CollectionView& view) {
   if (statement.kind == messages::STATEMENT_KIND_INSERT || statement.is_upsert ||
+      !get_collation(statement, view).is_simple() ||
       statement.filter.bytes().size() + statement.document.bytes().size() > max_statement_bytes) {
     return false;
   }
   if (statement.is_multi) return !context.request.transaction_number;
-  return !query::select_point_key(statement.filter, *view.pattern);
+  return !select_statement_key(statement, view);
 }
 
 Task<Status> run_statement(Context& context, WriteCommand& command, std::size_t index,

@@ -129,8 +129,9 @@ Task<Status> KeylessAttempt::run_attempt() {
   // An upsert is looked up only for its record: it may have run before the collection was sharded.
   IntervalSet intervals;
   if (!statement_.is_upsert) {
-    KeyWindows keys = co_await KeyWindows::plan(context_.services.runtime,
-                                                statement_.filter.bytes(), view_, false);
+    KeyWindows keys =
+        co_await KeyWindows::plan(context_.services.runtime, statement_.filter.bytes(),
+                                  get_collation(statement_, view_), view_, false);
     context_.profile.selects_all_keys |= keys.has_all_keys();
     intervals = keys.take_window(document::Direction::ascending);
   }
@@ -173,7 +174,7 @@ Task<Status> KeylessAttempt::run_attempt() {
 
   messages::WriteRequest request;
   messages::Statement& message = *request.add_statements();
-  encode_statement(command_, index_, message);
+  encode_statement(command_, index_, view_, message);
   message.set_attempt(attempt_);
   set_target(intervals, message);
   const ShardId shard = view_.table->find_owner(message.key());
@@ -210,6 +211,7 @@ messages::LocateRequest KeylessAttempt::make_locate_request(const IntervalSet& i
   request.mutable_filter()->assign(get_optional_bytes(statement_.filter));
   request.mutable_sort()->assign(get_optional_bytes(statement_.sort));
   request.set_hint(statement_.hint);
+  request.set_collation(get_collation(statement_, view_).format_specification());
   request.mutable_let_variables()->assign(get_optional_bytes(command_.let_variables));
   return request;
 }
@@ -313,7 +315,8 @@ void KeylessAttempt::select_queue_shard(ShardId shard, const messages::LocateRep
 Task<bool> KeylessAttempt::is_candidate_contended() {
   for (const std::string& filter : holder_filters_) {
     if (filter.empty() || filter == statement_.filter.bytes() ||
-        statement_.filter.bytes().size() > max_inline_bytes) {
+        statement_.filter.bytes().size() > max_inline_bytes ||
+        !get_collation(statement_, view_).is_simple()) {
       co_return true;
     }
     const ShardId shard = view_.table->find_owner(candidate_->key());
@@ -412,7 +415,7 @@ void KeylessAttempt::record_conflict(std::string_view reason) {
 
 bool is_keyless_upsert(const WriteStatement& statement, const CollectionView& view) {
   return statement.is_upsert && view.table->get_metadata().is_sharded() &&
-         !query::select_point_key(statement.filter, *view.pattern);
+         !select_statement_key(statement, view);
 }
 
 Result<std::uint64_t> allocate_attempt(Context& context, WriteCommand& command) {

@@ -6,6 +6,7 @@
 #include "query/key_selection.h"
 #include "router/dispatch/dispatcher.h"
 #include "router/evaluation.h"
+#include "router/write/statement_encoding.h"
 #include "router/write/write_command.h"
 #include "runtime/task_group.h"
 
@@ -18,7 +19,7 @@ std::optional<std::string> predict_key(const WriteStatement& statement,
   if (statement.kind == messages::STATEMENT_KIND_INSERT) {
     Result<std::string> key = view.pattern->extract_shard_key(statement.document);
     if (key.ok()) return *std::move(key);
-  } else if (auto point = query::select_point_key(statement.filter, *view.pattern)) {
+  } else if (auto point = select_statement_key(statement, view)) {
     return std::move(point->key);
   }
   return std::nullopt;

@@ -29,7 +29,7 @@ class MultiWrite {
   void repartition_parts(const routing::RoutingTable& table);
   void open_window(const routing::RoutingTable& table);
   // Returns false if the batch failed. Clears the part's intervals once they are covered.
-  Task<bool> run_batch(const routing::RoutingTable& table, PendingPart& pending);
+  Task<bool> run_batch(const CollectionView& view, PendingPart& pending);
   bool has_doubt() const { return std::ranges::any_of(parts_, &PendingPart::is_in_doubt); }
 
   Context& context_;
@@ -45,8 +45,9 @@ class MultiWrite {
 
 Task<Status> MultiWrite::run_batches(CollectionView view) {
   WriteStatement& statement = command_.statements[index_];
-  windows_ = co_await KeyWindows::plan(context_.services.runtime, statement.filter.bytes(), view,
-                                       statement.hint.empty());
+  windows_ =
+      co_await KeyWindows::plan(context_.services.runtime, statement.filter.bytes(),
+                                get_collation(statement, view), view, statement.hint.empty());
   context_.profile.selects_all_keys |= windows_.has_all_keys();
   dispatcher_.record_progress();
   while (true) {
@@ -62,7 +63,7 @@ Task<Status> MultiWrite::run_batches(CollectionView view) {
 
     std::vector<Task<bool>> batches;
     batches.reserve(parts_.size());
-    for (PendingPart& pending : parts_) batches.push_back(run_batch(*view.table, pending));
+    for (PendingPart& pending : parts_) batches.push_back(run_batch(view, pending));
     const std::vector<bool> successes =
         co_await await_calls(context_.services.runtime, std::move(batches));
     if (successes.empty() || std::ranges::count(successes, true) > 0)
@@ -102,12 +103,12 @@ void MultiWrite::repartition_parts(const routing::RoutingTable& table) {
   }
 }
 
-Task<bool> MultiWrite::run_batch(const routing::RoutingTable& table, PendingPart& pending) {
+Task<bool> MultiWrite::run_batch(const CollectionView& view, PendingPart& pending) {
   ShardPart& part = pending.part;
   messages::WriteRequest request;
-  fill_write_request(dispatcher_, table, part.shard, command_, request);
+  fill_write_request(dispatcher_, *view.table, part.shard, command_, request);
   messages::Statement& message = *request.add_statements();
-  encode_statement(command_, index_, message);
+  encode_statement(command_, index_, view, message);
   message.set_is_multi(true);
   message.set_is_upsert(false);
   message.set_is_filter_exact(windows_.is_exact());

@@ -92,7 +92,21 @@ Result<messages::WriteReply> check_write_reply(Result<messages::WriteReply> repl
   return reply;
 }
 
-void encode_statement(WriteCommand& command, std::size_t index, messages::Statement& message) {
+document::Collation get_collation(const WriteStatement& statement, const CollectionView& view) {
+  return statement.collation ? *statement.collation
+                             : document::Collation::parse(view.get_collation()).value();
+}
+
+std::optional<query::PointKey> select_statement_key(const WriteStatement& statement,
+                                                    const CollectionView& view,
+                                                    std::string buffer) {
+  const bool is_collated =
+      statement.collation ? !statement.collation->is_simple() : !view.get_collation().empty();
+  return query::select_point_key(statement.filter, *view.pattern, is_collated, std::move(buffer));
+}
+
+void encode_statement(WriteCommand& command, std::size_t index, const CollectionView& view,
+                      messages::Statement& message) {
   using messages::Statement;
   WriteStatement& statement = command.statements[index];
   message.set_index(index);
@@ -113,6 +127,8 @@ void encode_statement(WriteCommand& command, std::size_t index, messages::Statem
   set_optional_bytes(statement.sort, message, &Statement::mutable_sort);
   set_optional_bytes(statement.projection, message, &Statement::mutable_projection);
   if (!statement.hint.empty()) message.set_hint(statement.hint);
+  if (statement.collation || !view.get_collation().empty())
+    message.set_collation(get_collation(statement, view).format_specification());
   if (statement.is_upsert) {
     const document::ObjectId id = command.generated_values->get_object_id(index);
     message.set_default_id(id.data(), id.size());
@@ -123,7 +139,7 @@ Task<Status> check_statement_syntax(Context& context, WriteCommand& command, std
   const WriteStatement& statement = command.statements[index];
   if (statement.kind == messages::STATEMENT_KIND_INSERT) co_return {};
   messages::Statement message;
-  encode_statement(command, index, message);
+  encode_statement(command, index, CollectionView(), message);
   message.set_is_multi(statement.is_multi);
   const std::size_t byte_count = message.ByteSizeLong() + command.let_variables.bytes().size();
   co_return co_await run_query_step(

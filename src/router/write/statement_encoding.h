@@ -18,8 +18,17 @@ Status check_result_count(const messages::WriteReply& reply, const messages::Wri
 Result<messages::WriteReply> check_write_reply(Result<messages::WriteReply> reply,
                                                const messages::WriteRequest& request);
 
+// Requires that the view's collation can be parsed.
+document::Collation get_collation(const WriteStatement& statement, const CollectionView& view);
+
+// query::select_point_key for the statement's filter and collation.
+std::optional<query::PointKey> select_statement_key(const WriteStatement& statement,
+                                                    const CollectionView& view,
+                                                    std::string buffer = {});
+
 // Sets the fields of update or delete statement `index` that do not depend on its target.
-void encode_statement(WriteCommand& command, std::size_t index, messages::Statement& message);
+void encode_statement(WriteCommand& command, std::size_t index, const CollectionView& view,
+                      messages::Statement& message);
 
 // Returns the syntax error of statement `index`, for one that no shard is going to compile.
 Task<Status> check_statement_syntax(Context& context, WriteCommand& command, std::size_t index);

@@ -36,7 +36,7 @@ Status parse_update_statement(DocumentView document, WriteStatement& statement) 
   if (arguments.has_unread_field()) {
     statement.array_filters = arguments.get_array("arrayFilters");
     statement.hint = read_hint(arguments);
-    arguments.refuse_collation();
+    statement.collation = arguments.get_collation();
     arguments.refuse_fields({"c"});
   }
   return arguments.finish();
@@ -50,7 +50,7 @@ Status parse_delete_statement(DocumentView document, WriteStatement& statement) 
   const std::optional<std::int64_t> limit = arguments.get_value("limit").to_exact_int64();
   statement.is_multi = limit == 0;
   statement.hint = read_hint(arguments);
-  arguments.refuse_collation();
+  statement.collation = arguments.get_collation();
   RETURN_IF_ERROR(arguments.finish());
   if (limit != 0 && limit != 1) {
     return make_error(ErrorCode::failed_to_parse,
@@ -161,7 +161,7 @@ Result<WriteCommand> parse_find_and_modify(Request& request) {
   statement.returned_document =
       returns_new ? messages::RETURNED_DOCUMENT_NEW : messages::RETURNED_DOCUMENT_OLD;
   const bool is_removal = arguments.get_boolean_or_number("remove");
-  arguments.refuse_collation();
+  statement.collation = arguments.get_collation();
   read_shared_arguments(arguments, command);
   RETURN_IF_ERROR(arguments.finish());
   if (is_removal) RETURN_IF_ERROR(check_removal(statement, has_update, returns_new));

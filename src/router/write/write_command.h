@@ -22,6 +22,8 @@ struct WriteStatement {
   DocumentView sort;
   DocumentView projection;
   std::string hint;
+  // Absent: the collection's.
+  std::optional<document::Collation> collation;
   messages::ReturnedDocument returned_document = messages::RETURNED_DOCUMENT_NONE;
   bool is_pipeline = false;
   bool is_upsert = false;

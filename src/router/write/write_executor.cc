@@ -139,6 +139,8 @@ Progress WriteExecutor::run_rounds(Status task_status) {
     if (!advance_to_pending()) return {};
     if (!dispatcher_.try_begin_attempt(view_)) return dispatcher_.prepare_attempt();
     if (!view_.exists()) return handle_absent_collection();
+    if (!view_.get_collation().empty())
+      RETURN_IF_ERROR(document::Collation::parse(view_.get_collation()));
     if (const WriteStatement& first = command_.statements[first_pending_index_];
         is_large(first) && first.document_copy.empty()) {
       return prepare_large_statement(view_);
@@ -314,9 +316,9 @@ Result<std::optional<ShardId>> WriteExecutor::target_statement(const CollectionV
     return view.table->find_owner(message.key());
   }
   if (statement.is_multi || is_keyless_upsert(statement, view)) return std::nullopt;
-  encode_statement(command_, index, message);
-  std::optional<query::PointKey> point = query::select_point_key(
-      statement.filter, *view.pattern, std::exchange(*message.mutable_key(), {}));
+  encode_statement(command_, index, view, message);
+  std::optional<query::PointKey> point =
+      select_statement_key(statement, view, std::exchange(*message.mutable_key(), {}));
   if (point && point->is_document_key) {
     const ShardId shard = view.table->find_owner(point->key);
     if (command_.statements.size() == 1) record_written_key(point->key, shard);
@@ -336,7 +338,7 @@ Result<std::optional<ShardId>> WriteExecutor::target_statement(const CollectionV
     return std::nullopt;
   } else {
     const query::WorkBudget budget(Scheduler::get_quantum());
-    selection = select_routed_keys(statement.filter, *view.pattern);
+    selection = select_routed_keys(statement.filter, *view.pattern, get_collation(statement, view));
     if (query::WorkBudget::is_exhausted()) return std::nullopt;
     planned_bytes_ += statement.filter.bytes().size() +
                       selection.intervals.size() * sizeof(document::KeyInterval);

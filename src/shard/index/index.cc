@@ -21,6 +21,7 @@ struct Index::Program {
   // These point into `specification`.
   std::vector<std::string_view> paths;
   query::MatchNode partial_filter;
+  bool has_incompatible_keys = false;
   mutable std::atomic<std::uint64_t> use_count = 0;
 };
 
@@ -37,17 +38,25 @@ Result<std::string> encode_row(const query::IndexSpecification& index,
        ++position) {
     const ValueView value = row[position];
     if (index.fields[position].is_hashed) {
-      const std::int64_t hash =
-          document::hash_value(value.is_nullish() ? document::null_value : value);
+      const std::int64_t hash = document::hash_value(
+          value.is_nullish() ? document::null_value : value, index.get_collation());
       document::append_key(key, document::Value::make_int64(hash));
     } else {
       document::append_key(key, value.is_missing() ? document::null_value : value,
-                           index.fields[position].direction);
+                           index.fields[position].direction, index.get_collation());
     }
   }
   if (key.size() <= document::max_key_bytes) return key;
   return make_error(index_key_too_large, "a key of index {} takes {} bytes; the limit is {}",
                     index.name, key.size(), document::max_key_bytes);
+}
+
+Error make_incompatible_keys_error(const query::IndexSpecification& index) {
+  return make_error(document::incompatible_collation_version,
+                    "the index {} cannot be updated: {}; {}", index.name,
+                    index.check_collation_version().error().message,
+                    index.name == "_id_" ? "restore the collection from a backup"
+                                         : "drop the index and create it again");
 }
 
 // Returns the values that have the key `index_key`. The key itself does not hold their types.
@@ -143,7 +152,9 @@ Result<Index> Index::compile(std::uint64_t id, query::IndexSpecification specifi
     program->paths.push_back(field.path);
   }
   ASSIGN_OR_RETURN(program->partial_filter,
-                   query::parse_filter(DocumentView(program->specification.partial_filter)));
+                   query::parse_filter(DocumentView(program->specification.partial_filter),
+                                       {.collation = program->specification.get_collation()}));
+  program->has_incompatible_keys = !program->specification.check_collation_version().ok();
   Index index;
   index.id_ = id;
   index.is_unique_ = program->specification.is_unique ||
@@ -158,12 +169,15 @@ const query::IndexSpecification& Index::get_specification() const {
 
 const query::MatchNode& Index::get_partial_filter() const { return program_->partial_filter; }
 
+bool Index::has_incompatible_keys() const { return program_->has_incompatible_keys; }
+
 std::uint64_t Index::get_use_count() const { return program_->use_count; }
 
 void Index::add_uses(std::uint64_t count) const { program_->use_count += count; }
 
 Result<std::vector<std::string>> Index::get_keys(DocumentView document) const {
   const query::IndexSpecification& specification = program_->specification;
+  if (has_incompatible_keys()) return make_incompatible_keys_error(specification);
   std::vector<std::string> keys;
   ASSIGN_OR_RETURN(const bool is_included,
                    query::MatchEvaluator().match_document(program_->partial_filter, document));
@@ -208,7 +222,8 @@ Result<bool> Index::contains_document(DocumentView document) const {
 std::optional<KeyDifference> Index::compare_array_keys(DocumentView old_document,
                                                        DocumentView new_document,
                                                        ArrayComparisonCache& cache) const {
-  if (std::ranges::any_of(program_->specification.fields, &query::IndexField::is_hashed)) {
+  if (std::ranges::any_of(program_->specification.fields, &query::IndexField::is_hashed) ||
+      !program_->specification.get_collation().is_simple()) {
     return std::nullopt;
   }
   const std::optional<ArrayKeys> old_keys = find_array_keys(*this, program_->paths, old_document);

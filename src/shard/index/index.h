@@ -51,6 +51,8 @@ class Index {
   const query::IndexSpecification& get_specification() const;
   // Matches everything unless the index is partial.
   const query::MatchNode& get_partial_filter() const;
+  // True if another version of ICU has encoded the entries. get_keys then fails.
+  bool has_incompatible_keys() const;
   // Of the queries and writes that have read the index in this process.
   std::uint64_t get_use_count() const;
   void add_uses(std::uint64_t count) const;

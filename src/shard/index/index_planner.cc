@@ -40,11 +40,12 @@ bool can_lack_null_key(const query::IndexSpecification& index, const IndexField&
 }
 
 // Returns the values of which a matching document has at least one as a key.
-ValueBounds get_predicate_bounds(const MatchNode& predicate, bool reads_escapes = true) {
+ValueBounds get_predicate_bounds(const MatchNode& predicate, const IndexField& field,
+                                 bool reads_escapes = true) {
   if (predicate.kind == MatchKind::element_match_value) {
     query::BoundsIntersection values;
     for (const MatchNode& condition : query::get_conjuncts(predicate.children.front())) {
-      values.add_set(ValueBounds::find_superset(condition, reads_escapes));
+      values.add_set(ValueBounds::find_superset(condition, field.collation, reads_escapes));
     }
     return values.take_result();
   }
@@ -54,7 +55,7 @@ ValueBounds get_predicate_bounds(const MatchNode& predicate, bool reads_escapes 
       type == document::BsonType::min_key || type == document::BsonType::max_key;
   return is_extreme && predicate.kind != MatchKind::equal
              ? ValueBounds()
-             : ValueBounds::find_superset(predicate, reads_escapes);
+             : ValueBounds::find_superset(predicate, field.collation, reads_escapes);
 }
 
 // Converts bounds on values into bounds on the keys of `field`.
@@ -95,7 +96,7 @@ std::vector<KeyInterval> exclude_markers(std::span<const KeyInterval> intervals)
 
 bool implies_existence(const MatchNode& predicate) {
   return predicate.kind == MatchKind::exists || predicate.kind == MatchKind::type ||
-         !ValueBounds::find_superset(predicate).contains(get_null_key());
+         !ValueBounds::find_superset(predicate, predicate.collation).contains(get_null_key());
 }
 
 // Returns false if the budget is exhausted.
@@ -134,8 +135,9 @@ bool implies(const MatchNode& premise, const MatchNode& conclusion) {
     return premise.kind == MatchKind::type &&
            premise.operands->integers == conclusion.operands->integers;
   }
-  const std::optional<ValueBounds> values = ValueBounds::find_exact(premise);
-  const std::optional<ValueBounds> allowed = ValueBounds::find_exact(conclusion);
+  const std::optional<ValueBounds> values = ValueBounds::find_exact(premise, conclusion.collation);
+  const std::optional<ValueBounds> allowed =
+      ValueBounds::find_exact(conclusion, conclusion.collation);
   return values && allowed && !values->is_unbounded() && values->intersect(*allowed) == *values;
 }
 
@@ -180,8 +182,9 @@ std::vector<IndexPlanner::FieldBounds> IndexPlanner::get_field_bounds(Fields fie
     for (const auto& [path, predicate, is_top_level] : constraints_) {
       if (path != fields[index].path) continue;
       if (!query::WorkBudget::charge_attempt(count_bounds_steps(*predicate))) break;
-      ValueBounds values = get_predicate_bounds(*predicate);
-      if (is_top_level && !fields[index].is_hashed && ValueBounds::find_exact(*predicate) == values)
+      ValueBounds values = get_predicate_bounds(*predicate, fields[index]);
+      if (is_top_level && !fields[index].is_hashed &&
+          ValueBounds::find_exact(*predicate, fields[index].collation) == values)
         bounds[index].exact_conjuncts.push_back(predicate);
       intersection.add_set(std::move(values));
     }
@@ -199,7 +202,7 @@ void IndexPlanner::add_expression_bounds(Fields fields, std::span<FieldBounds> b
       const auto field = std::ranges::find(fields, comparison.path, &IndexField::path);
       if (field == fields.end()) continue;
       ValueBounds& values = bounds[static_cast<std::size_t>(field - fields.begin())].values;
-      values = values.intersect(comparison.find_bounds());
+      values = values.intersect(comparison.find_bounds(field->collation));
       if (--remaining_count == 0) return;
     }
   }
@@ -282,7 +285,8 @@ std::vector<ValueBounds> IndexPlanner::get_multikey_bounds(
     for (const Constraint& constraint : constraints_) {
       if (constraint.path != path || bounds[index].are_points()) continue;
       // See plan_index_scan for why these bounds may not become tighter.
-      ValueBounds values = get_predicate_bounds(*constraint.predicate, /*reads_escapes=*/false);
+      ValueBounds values =
+          get_predicate_bounds(*constraint.predicate, fields[index], /*reads_escapes=*/false);
       if (can_lack_null_key(specification, fields[index]) && values.contains(get_null_key()))
         continue;
       if (values.are_points() || bounds[index].is_unbounded()) bounds[index] = std::move(values);
@@ -325,7 +329,7 @@ std::optional<std::vector<KeyInterval>> IndexPlanner::find_multikey_union(
 std::optional<std::size_t> IndexPlanner::find_sort_start(
     const query::IndexSpecification& index) const {
   const auto sort_fields = sort_.get_fields();
-  if (sort_fields.empty()) return std::nullopt;
+  if (sort_fields.empty() || sort_.get_collation() != index.get_collation()) return std::nullopt;
   const auto start = static_cast<std::size_t>(
       std::ranges::find(index.fields, sort_fields.front().path, &IndexField::path) -
       index.fields.begin());
@@ -403,18 +407,22 @@ void IndexPlanner::complete_index_plan(ScoredPlan& scored,
     }
     return std::nullopt;
   };
+  const bool has_original_strings = fields.front().collation.is_simple();
   std::ranges::sort(exact_conjuncts);
   plan.is_exact = true;
   for (const MatchNode& predicate : query::get_conjuncts(filter_)) {
     if (std::ranges::binary_search(exact_conjuncts, &predicate)) continue;
     const std::optional<std::string_view> path =
-        request_.compiled_filter != nullptr ? find_key_predicate_path(predicate) : std::nullopt;
+        request_.compiled_filter != nullptr && has_original_strings
+            ? find_key_predicate_path(predicate)
+            : std::nullopt;
     const std::optional<std::size_t> field_index = path ? find_field(*path) : std::nullopt;
     if (field_index) plan.key_predicates.push_back({*field_index, &predicate});
     plan.is_exact &= field_index.has_value();
   }
   std::ranges::stable_sort(plan.key_predicates, {}, &KeyPredicate::field_index);
-  if (const std::optional<std::size_t> field_index = find_field(request_.distinct_path)) {
+  if (const std::optional<std::size_t> field_index = find_field(request_.distinct_path);
+      field_index && (has_original_strings || fields.front().collation == request_.collation)) {
     plan.distinct_field_count = *field_index + 1;
     plan.merges_distinct_nulls = request_.merges_distinct_nulls;
     scored.score.serves_distinct = true;

@@ -23,7 +23,7 @@ bool is_natural_hint(ValueView hint) {
 }
 
 bool is_usable(const Index& index, const PlanRequest& request) {
-  return !index.get_specification().is_hidden &&
+  return !index.get_specification().is_hidden && !index.has_incompatible_keys() &&
          std::ranges::count(request.unusable_index_ids, index.get_id()) == 0;
 }
 
@@ -48,7 +48,8 @@ Result<IndexSet> IndexSet::compile(const routing::CollectionMetadata& metadata) 
     ASSIGN_OR_RETURN(set.indexes_.emplace_back(), Index::compile(id, specification, set.pattern_));
     return {};
   };
-  RETURN_IF_ERROR(add_index(id_index_id, query::make_id_index()));
+  RETURN_IF_ERROR(document::Collation::parse(DocumentView(metadata.collation())));
+  RETURN_IF_ERROR(add_index(id_index_id, query::make_id_index(DocumentView(metadata.collation()))));
   for (const routing::IndexDefinition& definition : metadata.indexes()) {
     ASSIGN_OR_RETURN(IndexSpecification specification,
                      IndexSpecification::parse(DocumentView(definition.specification())));
@@ -116,23 +117,25 @@ Result<std::vector<ScanPlan>> IndexSet::list_plans(const PlanRequest& request) c
                      list_plans({.filter = request.filter,
                                  .unusable_index_ids = request.unusable_index_ids,
                                  .required_index_id = 0,
-                                 .compiled_filter = request.compiled_filter}));
+                                 .compiled_filter = request.compiled_filter,
+                                 .collation = request.collation}));
     ASSIGN_OR_RETURN(plans.front().restricting_index, find_restricting_index(request));
     return plans;
   }
   const query::WorkBudget budget;
-  ASSIGN_OR_RETURN(const query::Sort sort, query::Sort::compile(request.sort));
+  ASSIGN_OR_RETURN(const query::Sort sort, query::Sort::compile(request.sort, request.collation));
   const bool needs_filter = !indexes_.empty() || request.explain || !sort.empty();
   const bool has_compiled_filter = needs_filter && request.compiled_filter != nullptr;
   ASSIGN_OR_RETURN(const query::MatchNode parsed_filter,
                    query::parse_filter_for_planning(
-                       needs_filter && !has_compiled_filter ? request.filter : DocumentView()));
+                       needs_filter && !has_compiled_filter ? request.filter : DocumentView(),
+                       request.collation));
   const IndexPlanner planner(has_compiled_filter ? *request.compiled_filter : parsed_filter, sort,
                              request);
   const Index* index = nullptr;
   if (request.required_index_id.value_or(0) != 0) {
     const auto found = std::ranges::find(indexes_, *request.required_index_id, &Index::get_id);
-    if (found == indexes_.end()) {
+    if (found == indexes_.end() || found->has_incompatible_keys()) {
       return make_error(ErrorCode::query_plan_killed, "the index of this scan was dropped");
     }
     index = &*found;
@@ -194,9 +197,9 @@ std::string IndexSet::explain_plan(const ScanPlan& plan, bool has_sort) const {
   return stage.finish();
 }
 
-std::vector<std::string> IndexSet::get_expiry_filters(std::int64_t now_ms) const {
+std::vector<ExpiryFilter> IndexSet::get_expiry_filters(std::int64_t now_ms) const {
   constexpr std::int64_t ms_per_second = 1000;
-  std::vector<std::string> filters;
+  std::vector<ExpiryFilter> filters;
   for (const IndexSpecification& index : specifications_) {
     // As in MongoDB, a hashed index accepts expireAfterSeconds and deletes nothing.
     if (!index.expire_after_seconds || index.fields.front().is_hashed) continue;
@@ -204,7 +207,7 @@ std::vector<std::string> IndexSet::get_expiry_filters(std::int64_t now_ms) const
     filter.begin_document(index.fields.front().path);
     filter.append_date("$lte", now_ms - *index.expire_after_seconds * ms_per_second).end_nested();
     filter.begin_array("$and").append_document("", DocumentView(index.partial_filter)).end_nested();
-    filters.push_back(filter.finish());
+    filters.push_back({filter.finish(), index.get_collation()});
   }
   return filters;
 }

@@ -20,6 +20,11 @@ namespace waybill::shard {
 // The implicit index on `_id`, which has entries unless `_id` is the whole shard key.
 inline constexpr std::uint64_t id_index_id = 1;
 
+struct ExpiryFilter {
+  std::string filter;
+  document::Collation collation;
+};
+
 // The indexes of one collection under one shard key.
 class IndexSet {
  public:
@@ -41,7 +46,7 @@ class IndexSet {
   Result<const Index*> find_restricting_index(const PlanRequest& request) const;
 
   // Returns one filter (BSON) per TTL index: the documents that have expired at `now_ms`.
-  std::vector<std::string> get_expiry_filters(std::int64_t now_ms) const;
+  std::vector<ExpiryFilter> get_expiry_filters(std::int64_t now_ms) const;
 
  private:
   // Returns the hinted index, or null for the order of document keys.

@@ -57,6 +57,37 @@ TEST(IndexSetTest, ChoosesByBoundsThenBySort) {
   EXPECT_EQ(get_chosen_name(indexes, "{'p': 1, 'q': {'$gte': 5}}"), "none");
 }
 
+TEST(IndexSetTest, ComparesStringsOnlyInAnIndexOfTheSameCollation) {
+  const IndexSet indexes =
+      compile_indexes({"{'key': {'a': 1}, 'name': 'simple'}",
+                       "{'key': {'b': 1}, 'name': 'french', 'collation': {'locale': 'fr'}}"});
+  const auto get_french_choice = [&](std::string_view filter, std::string_view sort = "{}") {
+    const auto french = document::Collation::parse(DocumentView(make_document("{'locale': 'fr'}")));
+    const ScanPlan plan = indexes
+                              .list_plans({.filter = DocumentView(make_document(filter)),
+                                           .sort = DocumentView(make_document(sort)),
+                                           .collation = french.value()})
+                              ->front();
+    return plan.index == nullptr ? "none" : plan.index->get_specification().name;
+  };
+  EXPECT_EQ(get_french_choice("{'a': 'x'}"), "none");
+  EXPECT_EQ(get_french_choice("{'a': {'$in': [1, {'b': 'x'}]}}"), "none");
+  EXPECT_EQ(get_french_choice("{}", "{'a': 1}"), "none");
+  EXPECT_EQ(get_french_choice("{'a': 1}"), "simple");
+  EXPECT_EQ(get_french_choice("{'b': 'x'}"), "french");
+  EXPECT_EQ(get_french_choice("{}", "{'b': 1}"), "french");
+  EXPECT_EQ(get_chosen_name(indexes, "{'b': 'x'}"), "none");
+  EXPECT_EQ(get_chosen_name(indexes, "{'b': 1}"), "french");
+}
+
+TEST(IndexSetTest, NeitherReadsNorWritesKeysOfAnotherIcuVersion) {
+  const IndexSet indexes = compile_indexes(
+      {"{'key': {'a': 1}, 'name': 'a', 'collation': {'locale': 'fr', 'version': '70.1'}}"});
+  EXPECT_EQ(get_chosen_name(indexes, "{'a': 1}"), "none");
+  const auto keys = indexes.get_indexes().front().get_keys(DocumentView(make_document("{'a': 1}")));
+  EXPECT_EQ(keys.error().code, document::incompatible_collation_version);
+}
+
 TEST(IndexSetTest, ListsOnlyPlansThatCanBeTheCheapest) {
   const IndexSet indexes =
       compile_indexes({"{'key': {'a': 1}, 'name': 'a'}", "{'key': {'b': 1}, 'name': 'b'}",
@@ -151,7 +182,7 @@ TEST(IndexSetTest, ExpiryFilterSelectsOldDatesOfThePartialIndex) {
       compile_indexes({"{'key': {'t': 1}, 'name': 't', 'expireAfterSeconds': 2, "
                        "'partialFilterExpression': {'p': 1}}"});
   const auto matcher =
-      query::Matcher::compile(DocumentView(indexes.get_expiry_filters(3000).at(0))).value();
+      query::Matcher::compile(DocumentView(indexes.get_expiry_filters(3000).at(0).filter)).value();
   const auto is_expired = [&](std::string_view json) {
     return matcher.matches(DocumentView(make_document(json))).value();
   };

@@ -47,6 +47,7 @@ struct PlanRequest {
   std::string_view distinct_path;
   // An absent field and null are the same value of distinct_path.
   bool merges_distinct_nulls = false;
+  document::Collation collation;
 };
 
 // A conjunct of the filter that an entry's key decides, unless the index has arrays.

@@ -12,7 +12,10 @@ Result<std::shared_ptr<const Schema>> Schema::compile(const routing::CollectionM
   ASSIGN_OR_RETURN(schema->pattern,
                    document::ShardKeyPattern::parse(document::DocumentView(metadata.shard_key())));
   ASSIGN_OR_RETURN(schema->indexes, IndexSet::compile(metadata));
-  schema->validator = query::Validator::compile(document::DocumentView(metadata.options()));
+  ASSIGN_OR_RETURN(const auto collation,
+                   document::Collation::parse(document::DocumentView(metadata.collation())));
+  schema->validator =
+      query::Validator::compile(document::DocumentView(metadata.options()), collation);
   const std::string layout(1, schema->pattern == document::ShardKeyPattern() ? '\0' : '\1');
   schema->document_prefix = make_key(document_tag, schema->incarnation, layout);
   schema->indexes_prefix = make_key(index_tag, schema->incarnation, layout);

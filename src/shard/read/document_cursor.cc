@@ -53,7 +53,8 @@ Result<DocumentCursor> DocumentCursor::open(const Collection& collection,
     // A router merges the intervals of a long list of keys; see KeyWindows.
     cursor.intervals_ = document::intersect_interval_sets(
         cursor.intervals_,
-        query::select_keys(plan_request.filter, collection.schema->pattern).intervals);
+        query::select_keys(plan_request.filter, collection.schema->pattern, plan_request.collation)
+            .intervals);
   }
   return cursor;
 }

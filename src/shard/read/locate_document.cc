@@ -20,6 +20,7 @@ std::shared_ptr<const messages::WriteRequest> take_query(messages::LocateRequest
   statement.set_filter(std::move(*request.mutable_filter()));
   statement.set_sort(std::move(*request.mutable_sort()));
   statement.set_hint(std::move(*request.mutable_hint()));
+  statement.set_collation(std::move(*request.mutable_collation()));
   return query;
 }
 

@@ -76,7 +76,8 @@ struct Scan {
                              .sort = DocumentView(request.sort()),
                              .hint = get_hint(request.hint()),
                              .explain = request.explain(),
-                             .limit = request.limit()};
+                             .limit = request.limit(),
+                             .collation = query_context.collation};
     if (const auto distinct = query::find_distinct_input(DocumentView(request.stages()))) {
       plan_request.distinct_path = distinct->path;
       plan_request.merges_distinct_nulls = distinct->merges_nulls;
@@ -356,6 +357,8 @@ Task<Result<ScanOutput::Reply>> scan_documents(ReadContext& context,
       destroy_in_background(runtime, std::move(scan));
   };
   scan->query_context = messages::make_query_context(runtime, scan->request.let_variables());
+  CO_ASSIGN_OR_RETURN(scan->query_context.collation,
+                      document::parse_current_collation(DocumentView(scan->request.collation())));
   scan->merge_policy = context.replica.get_cluster_version() >= ClusterVersion::release_0_3
                            ? MergePolicy::all
                            : MergePolicy::null_equalities;

@@ -47,7 +47,8 @@ Result<ScanOutput> ScanOutput::compile(const messages::ScanRequest& request,
   ASSIGN_OR_RETURN(output.projection_,
                    query::Projection::compile(DocumentView(request.projection()),
                                               DocumentView(request.filter()), context));
-  ASSIGN_OR_RETURN(output.sort_, query::Sort::compile(DocumentView(request.sort())));
+  ASSIGN_OR_RETURN(output.sort_,
+                   query::Sort::compile(DocumentView(request.sort()), context.collation));
   output.projection_error_field_ = request.projection_error_field();
   output.has_projection_ = !request.projection().empty();
   output.max_bytes_ = lower_limit(output.max_bytes_, request.max_bytes());

@@ -99,6 +99,7 @@ class ChangePlanner {
     if (change_.old_document) {
       // A stored document that the index cannot hold has no entries, and fails the index's build.
       Result<Keys> keys = index.get_keys(DocumentView(*change_.old_document));
+      if (index.has_incompatible_keys()) RETURN_IF_ERROR(keys);
       if (keys.ok()) old_keys = *std::move(keys);
     }
     key_count_ += std::max(old_keys.size(), new_keys.size());

@@ -35,13 +35,18 @@ std::size_t CompiledStatement::get_byte_count() const {
 PlanRequest CompiledStatement::make_plan_request() const {
   return {.filter = DocumentView(statement_->filter()),
           .sort = DocumentView(statement_->sort()),
-          .hint = get_hint(statement_->hint())};
+          .hint = get_hint(statement_->hint()),
+          .collation = context_.collation};
 }
 
 Status CompiledStatement::compile() {
   if (is_compiled_) return {};
   const messages::Statement& statement = *statement_;
   const DocumentView filter(statement.filter());
+  if (!statement.collation().empty()) {
+    ASSIGN_OR_RETURN(context_.collation,
+                     document::parse_current_collation(DocumentView(statement.collation())));
+  }
   // The order decides which of several errors is reported, as in MongoDB.
   if (statement.kind() == messages::STATEMENT_KIND_UPDATE) {
     const query::UpdateStatement update{.filter = filter,
@@ -63,7 +68,8 @@ Status CompiledStatement::compile() {
                                                              filter, context_));
   }
   if (!statement.max_sort_key().empty()) {
-    ASSIGN_OR_RETURN(sort_, query::Sort::compile(DocumentView(statement.sort())));
+    ASSIGN_OR_RETURN(sort_,
+                     query::Sort::compile(DocumentView(statement.sort()), context_.collation));
   }
   is_compiled_ = true;
   return {};

@@ -45,6 +45,7 @@ class CompiledStatement {
   }
   // Of the BSON that `compile` reads.
   std::size_t get_byte_count() const;
+  // Requires a successful `compile`.
   PlanRequest make_plan_request() const;
   // False if `evaluate` does not use the values of $currentDate.
   bool may_need_timestamp() const;

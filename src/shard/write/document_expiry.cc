@@ -10,6 +10,7 @@ namespace {
 struct ExpiryPass {
   std::shared_ptr<const Schema> schema;
   std::string filter;
+  document::Collation collation;
 };
 
 // Deletes the matches that are owned, and neither fenced nor locked; a later pass, here or on the
@@ -43,8 +44,10 @@ Task<Status> run_pass(LogContext& context, DocumentWriter& document_writer,
   const Collection* collection = context.catalog.find_collection(pass.schema->incarnation);
   if (collection == nullptr) co_return Status();
   const std::uint64_t shard_version = collection->record.shard_version();
-  const PlanRequest plan_request{.filter = document::DocumentView(pass.filter)};
-  CO_ASSIGN_OR_RETURN(query::Matcher matcher, query::Matcher::compile(plan_request.filter));
+  const PlanRequest plan_request{.filter = document::DocumentView(pass.filter),
+                                 .collation = pass.collation};
+  CO_ASSIGN_OR_RETURN(query::Matcher matcher,
+                      query::Matcher::compile(plan_request.filter, {.collation = pass.collation}));
   CO_ASSIGN_OR_RETURN(DocumentCursor cursor,
                       DocumentCursor::open(*collection, collection->owned.get_intervals(),
                                            std::move(matcher), plan_request));
@@ -72,8 +75,8 @@ std::vector<ExpiryPass> plan_passes(const LogContext& context) {
     if (!collection.record.building_index_ids().empty()) continue;
     // An outdated copy of a lost range could expire documents whose dates have since changed.
     if (!collection.lost.empty()) continue;
-    for (std::string& filter : collection.schema->indexes.get_expiry_filters(now_ms)) {
-      passes.push_back({collection.schema, std::move(filter)});
+    for (auto& [filter, collation] : collection.schema->indexes.get_expiry_filters(now_ms)) {
+      passes.push_back({collection.schema, std::move(filter), collation});
     }
   }
   return passes;

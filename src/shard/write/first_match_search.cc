@@ -23,7 +23,8 @@ Status FirstMatchSearch::restart_search(const Collection& collection, const KeyA
   ranking_ = earlier_ranking_ = {};
   has_batch_ = false;
   shard_version_ = collection.record.shard_version();
-  ASSIGN_OR_RETURN(sort_, query::Sort::compile(statement_->make_plan_request().sort));
+  const PlanRequest request = statement_->make_plan_request();
+  ASSIGN_OR_RETURN(sort_, query::Sort::compile(request.sort, request.collation));
   return cursor_.open(collection, get_covered_intervals(collection, access),
                       StatementCursor::Order::planned);
 }
