@@ -62,6 +62,8 @@ struct ConnectionState {
 struct CommandAdmission {
   // The least share that those of its shards admit that are known at the decision.
   std::uint8_t percent = rpc::all_percent;
+  // The shard that admits that share, if it is below all_percent.
+  std::optional<ShardId> limiting_shard;
   // Set before the decision for work that waits under overload, and is not refused.
   bool is_bulk = false;
   // Set before the decision if the RequestBacklog sheds the request.

@@ -113,6 +113,8 @@ class Server final : Call::Owner {
 
   // Of the queue of point requests.
   const AdmissionController& get_admission() const { return admission_; }
+  // Returns the error for a call with Admission::is_refusable that has had no effect.
+  Error shed_request();
 
   ConnectionGroup& get_connection_group() { return *connection_group_; }
   const Identity& get_identity() const { return identity_; }
@@ -138,7 +140,6 @@ class Server final : Call::Owner {
   std::uint64_t add_connection(std::unique_ptr<Stream> stream);
   bool has_unused_offer(const Peer& caller) const;
   void add_method(const MethodDescriptor& method, CallPool::Handler handler);
-  Error shed_request();
   // For a call that may have outlived its connection.
   void finish_call(Call& call, Status status) override;
   void add_to_batch(Connection& connection);

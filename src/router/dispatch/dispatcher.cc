@@ -36,6 +36,12 @@ bool is_subject_to_admission(const Context& context) {
          context.command->name == "aggregate";
 }
 
+void limit_share(CommandAdmission& admission, ShardId shard, std::uint8_t percent) {
+  if (percent >= admission.percent) return;
+  admission.percent = percent;
+  admission.limiting_shard = shard;
+}
+
 // Returns true for a random command beyond `admitted_percent`.
 bool draw_excess(Runtime& runtime, std::uint8_t admitted_percent) {
   return runtime.generate_random_below(rpc::all_percent) >= admitted_percent;
@@ -217,8 +223,7 @@ void Dispatcher::announce_read(ShardId shard, const ReadSettings& settings) {
   CommandAdmission& admission = context_.admission;
   const ShardState* state = context_.services.shards.find_shard(shard);
   if (state == nullptr || admission.call_count > 0) return;
-  admission.percent =
-      std::min(admission.percent, state->client->get_admitted_percent(get_read_kind(settings)));
+  limit_share(admission, shard, state->client->get_admitted_percent(get_read_kind(settings)));
 }
 
 bool Dispatcher::is_shedding(ShardId shard) const {
@@ -232,7 +237,7 @@ Dispatcher::CallPlan Dispatcher::plan_primary_call(ShardId shard, RequestKind ki
                 context_.services.shards.find_shard(shard),
                 kind,
                 {.deadline = deadline_, .search_deadline = attempt_deadline_}};
-  if (plan.state != nullptr) plan.options.admission = admit_call(*plan.state, kind);
+  if (plan.state != nullptr) plan.options.admission = admit_call(shard, *plan.state, kind);
   return plan;
 }
 
@@ -256,7 +261,7 @@ Dispatcher::CallPlan Dispatcher::plan_read_call(ShardId shard, const ReadSetting
   return plan;
 }
 
-rpc::Admission Dispatcher::admit_call(const ShardState& state, RequestKind kind) {
+rpc::Admission Dispatcher::admit_call(ShardId shard, const ShardState& state, RequestKind kind) {
   if (!is_subject_to_admission(context_)) return {};
   CommandAdmission& admission = context_.admission;
   Runtime& runtime = context_.services.runtime;
@@ -272,7 +277,7 @@ rpc::Admission Dispatcher::admit_call(const ShardState& state, RequestKind kind)
   const TaskContext& task = runtime.get_scheduler().get_context();
   admission.is_bulk |=
       !context_.expects_reply || (task.work_class != WorkClass::point && !task.is_request);
-  admission.percent = std::min(admission.percent, state.client->get_admitted_percent(kind));
+  limit_share(admission, shard, state.client->get_admitted_percent(kind));
   RefusalPacer& refusal_pacer = context_.services.refusal_pacer;
   if (admission.percent == rpc::all_percent) refusal_pacer.record_unaffected_command();
   const bool should_wait = admission.percent < rpc::all_percent && !admission.is_bulk &&
@@ -307,8 +312,12 @@ Error Dispatcher::make_catalog_refusal() {
 
 Result<Dispatcher::Wait> Dispatcher::begin_wait(ShardId shard, ShardHealth& health,
                                                 RequestKind kind) {
-  if (context_.admission.is_shed) return make_shed_error(shard, health);
   Services& services = context_.services;
+  if (context_.admission.is_shed) {
+    const ShardId limiting_shard = context_.admission.limiting_shard.value_or(shard);
+    ShardState* state = services.shards.find_shard(limiting_shard);
+    return state ? make_shed_error(limiting_shard, state->health) : make_shed_error(shard, health);
+  }
   Wait wait{&health, kind};
   const auto retained = std::ranges::find_if(retained_waits_, [&](const Wait& other) {
     return other.health == &health && other.kind == kind;

@@ -192,7 +192,7 @@ class Dispatcher {
   Error make_catalog_refusal();
   bool is_driver_retryable() const;
   // Decides the command's admission if this is its first call.
-  rpc::Admission admit_call(const ShardState& state, RequestKind kind);
+  rpc::Admission admit_call(ShardId shard, const ShardState& state, RequestKind kind);
   Result<Wait> begin_wait(ShardId shard, ShardHealth& health, RequestKind kind);
   // `error` is null if the call succeeded.
   void end_wait(ShardId shard, Wait wait, Error* error);

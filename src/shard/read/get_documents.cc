@@ -210,11 +210,14 @@ rpc::CallTask get_documents(GetCall& call, ReadContext& context) {
     CO_RETURN_IF_ERROR(co_await authority.wait_for_pending_entries());
   Documents documents;
   storage::Store::Pin pin;
+  bool is_refusable = call.admission.is_refusable;
   while (true) {
     CO_ASSIGN_OR_RETURN(const Collection* collection,
                         co_await context.ownership_check.admit_request(header, access, deadline));
     const Schema& schema = *collection->schema;
     if (read_cached(context.store, schema, access, documents)) break;
+    if (std::exchange(is_refusable, false) && !context.store.admit_miss())
+      co_return context.server.shed_request();
     CO_ASSIGN_OR_RETURN(pin, co_await load_documents(context, schema, access, documents.size()));
   }
   for (const std::string_view key : access.keys) {

@@ -144,6 +144,10 @@ Task<Status> WriteCommand::repeat_step(const KeyAccess& access, StepFunction ste
                               identity_.session(), get_deadline()));
       has_read_inherited_mark_ = true;
     } else {
+      if (std::exchange(is_refusable_, false) && !write_batch_.has_appended() &&
+          !context_.store.admit_miss()) {
+        co_return context_.server.shed_request();
+      }
       CO_RETURN_IF_ERROR(co_await write_batch_.load_missing());
     }
     CO_ASSIGN_OR_RETURN(blocker, try_step(access, step, is_repeating, awaited));

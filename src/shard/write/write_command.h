@@ -41,6 +41,8 @@ class WriteCommand {
   // their keys. Work that began again after each move of any range might never end. Such a step
   // must read its document again, because the range may have moved away and back.
   void allow_moves_of_other_keys() { allows_moves_ = true; }
+  // The first load of the next step may then fail the request; see Store::admit_miss.
+  void set_refusable(bool is_refusable) { is_refusable_ = is_refusable; }
 
   // True if `error` is the outcome of a statement, and not a reason to repeat or refuse it.
   bool is_statement_error(const Error& error) const {
@@ -83,6 +85,7 @@ class WriteCommand {
   query::QueryContext query_context_;
   WriteBatch write_batch_;
   bool allows_moves_ = false;
+  bool is_refusable_ = false;
   // That of the first step, which a rename or a new shard key changes.
   std::optional<std::uint64_t> key_version_;
   // The time that the request had left at its first step.

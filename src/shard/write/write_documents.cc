@@ -90,6 +90,7 @@ class StatementBatch {
     if (get_statement().is_multi()) return execute_multi();
     if (needs_search(reply_.results_size())) return execute_search();
     select_slice();
+    command_.set_refusable(call_.admission.is_refusable && request_.statements_size() == 1);
     return command_.run_step(slice_.access, slice_);
   }
 

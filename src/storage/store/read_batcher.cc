@@ -24,10 +24,17 @@ Task<> ReadBatcher::run_batch(std::shared_ptr<Batch> batch) {
   if (batch == open_batch_) co_await wait_for_end_of_turn(runtime_);
   if (batch == open_batch_) open_batch_.reset();
   if (batch->keys.size() > 1) WAYBILL_PROBE(runtime_, "reads_batched");
-  batch->values = co_await run_in_background(
-      runtime_, ThreadPool::read, [base = std::move(batch->base), keys = std::move(batch->keys)] {
-        return base->get_many(keys);
-      });
+  const std::size_t key_count = batch->keys.size();
+  const std::size_t initial_count = miss_limit_.record_start(key_count);
+  const Scheduler& scheduler = runtime_.get_scheduler();
+  auto read = [&runtime = runtime_, submit_time = scheduler.get_recent_time(),
+               base = std::move(batch->base), keys = std::move(batch->keys)] {
+    const Duration delay = runtime.get_monotonic_time() - submit_time;
+    return std::pair(base->get_many(keys), delay);
+  };
+  auto [values, delay] = co_await run_in_background(runtime_, ThreadPool::read, std::move(read));
+  miss_limit_.record_finish(key_count, initial_count, delay, scheduler.get_recent_time());
+  batch->values = std::move(values);
   batch->finished.notify_all();
 }
 

@@ -7,6 +7,7 @@
 
 #include "runtime/task_group.h"
 #include "storage/engine.h"
+#include "storage/store/miss_limit.h"
 
 namespace waybill::storage {
 
@@ -23,6 +24,7 @@ class ReadBatcher {
   // As EngineSnapshot::get_many, on `base` or on the one that a later call passes.
   Task<OptionalValues> read_keys(std::shared_ptr<const EngineSnapshot> base,
                                  std::span<const std::string> keys);
+  bool admit_miss() { return miss_limit_.admit_miss(runtime_.get_scheduler().get_recent_time()); }
 
  private:
   struct Batch {
@@ -39,6 +41,7 @@ class ReadBatcher {
   Runtime& runtime_;
   // Accepts further keys. May be null.
   std::shared_ptr<Batch> open_batch_;
+  MissLimit miss_limit_;
   TaskGroup tasks_;
 };
 

@@ -152,6 +152,8 @@ class Store {
     resize_value_cache();
     return absl::Cleanup([this, byte_count] { charged_bytes_ -= byte_count; });
   }
+  // Returns false if the disk is overloaded, and a request that would load keys should be refused.
+  bool admit_miss() { return read_batcher_.admit_miss(); }
   // Loads `keys`, so that the caller can then read them all from one state without suspending.
   Task<Result<Pin>> pin_keys(std::vector<std::string> keys);
 
