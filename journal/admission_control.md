@@ -177,3 +177,23 @@ It now refuses only for a router that admits 1.5 times its share. The loop was t
 
 With a quota of 0.2 on the busy host, a router kept 78% to 82% of its capacity with a timeout of 10 s, and 58% to 71% with 250 ms. The rest goes into reconnections of the clients that were set aside.
 Refusing them instead would leave 50% at a load of 150%. Accepting every 32nd turn instead of every 8th gave 69% and 63%, and keeping the slow pace for 300 ms gave 64% and 67%. Both are within the noise, and were dropped.
+
+## A queue at the disk
+
+The member's signal saw only a lack of CPU time, and the router's limit sees only a shard that answers nothing in time. With data beyond the cache neither applies: the hits are answered at once,
+while the misses take every connection of a pool. With a disk of 400 reads a second and 150 connections, nothing was refused in 30 s.
+
+| Option | Assessment |
+|---|---|
+| Add the misses' delay to the member's signal | Not built. Routers would refuse hits in the same proportion, although they cost the disk nothing. |
+| Limit the latency of a miss | Not built. A disk that is slow but keeps up would look overloaded. |
+| `MissLimit`: refuse a miss while too many keys wait for a read thread | Chosen. A refusal costs the member CPU time, which it has. |
+
+The limit is the number of pending keys that would have given the last batch a wait of 25 ms. First attempt: scale the count by the wait alone. With reads of 80 ms most pending keys are in
+service, so the limit fell below the disk's concurrency, and the goodput in the unit test was 88%. Scaling by the whole latency keeps it above 95%.
+
+## A test that depended on the kernel's time slices
+
+Two cases overloaded a shard by running it at nice 16 beside a busy loop. As reads became cheaper, one time slice served all 1,500 connections, so the queue never stood, and 2 of 6 runs
+ended without a refusal. That is a series of pauses and no overload. The cases now stop and continue the members themselves, in slices of 0.4 ms. Their output also showed that a command for
+several shards blamed the first of them instead of the overloaded one, in its error and in `waybill_shed_commands_total`.

@@ -149,11 +149,11 @@ TEST_F(RouterAdmissionTest, WriteWithoutAShardKeyIsShedByTheLeastShare) {
   EXPECT_GT(counts[overload_code], 40);
   EXPECT_EQ(written_count_, counts[success_code]);
   const auto count_shed_commands = [this](const char* label) {
-    Metrics& metrics = cluster_.router_runtime.get_metrics();
+    auto& metrics = cluster_.router_runtime.get_metrics();
     return metrics.get_counter("waybill_shed_commands_total", "", label).get_value();
   };
-  EXPECT_EQ(count_shed_commands(R"(shard="shard0")"), 0);
-  EXPECT_GT(count_shed_commands(R"(shard="shard1")"), 40);
+  EXPECT_EQ(count_shed_commands(R"(shard="shard1")"), 0);
+  EXPECT_GT(count_shed_commands(R"(shard="shard2")"), 40);
 }
 
 TEST_F(RouterAdmissionTest, BatchBecomesBulkWorkAtItsSecondShard) {

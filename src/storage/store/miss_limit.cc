@@ -18,9 +18,10 @@ constexpr Duration expiry_duration = 1s;
 }  // namespace
 
 void MissLimit::record_finish(std::size_t key_count, std::size_t initial_count, Duration delay,
-                              MonotonicTime now) {
+                              Duration latency, MonotonicTime now) {
   pending_count_ -= key_count;
-  max_pending_count_ = initial_count * target_delay / std::max(delay, target_delay / 2);
+  max_pending_count_ =
+      initial_count * (latency - delay + target_delay) / std::max(latency, target_delay / 2);
   if (delay <= max_standing_delay || pending_count_ < min_limited_count) {
     standing_time_ = no_deadline;
   } else if (standing_time_ == no_deadline) {

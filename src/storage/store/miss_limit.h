@@ -13,9 +13,10 @@ class MissLimit {
  public:
   // Returns the number of pending keys, which record_finish needs.
   std::size_t record_start(std::size_t key_count) { return pending_count_ += key_count; }
-  // `initial_count` is the result of record_start. The keys have waited `delay` for a thread.
+  // `initial_count` is the result of record_start. The keys have waited `delay` for a thread, and
+  // `latency` for their values.
   void record_finish(std::size_t key_count, std::size_t initial_count, Duration delay,
-                     MonotonicTime now);
+                     Duration latency, MonotonicTime now);
   // Returns false if a request that misses the cache now should be refused.
   bool admit_miss(MonotonicTime now);
 

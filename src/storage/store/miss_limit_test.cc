@@ -37,7 +37,9 @@ class MissLimitTest : public testing::TestWithParam<int> {
     for (const MonotonicTime end_time = now_ + duration; now_ < end_time;) {
       now_ += std::chrono::round<Duration>(read_interval / load);
       for (; !reads_.empty() && reads_.front().end_time <= now_; reads_.pop_front()) {
-        limit_.record_finish(1, reads_.front().initial_count, reads_.front().delay, now_);
+        const Read& read = reads_.front();
+        limit_.record_finish(1, read.initial_count, read.delay, read.delay + GetParam() * 1ms,
+                             now_);
         ++finished_count;
       }
       submit_miss();

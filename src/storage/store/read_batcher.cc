@@ -26,14 +26,16 @@ Task<> ReadBatcher::run_batch(std::shared_ptr<Batch> batch) {
   if (batch->keys.size() > 1) WAYBILL_PROBE(runtime_, "reads_batched");
   const std::size_t key_count = batch->keys.size();
   const std::size_t initial_count = miss_limit_.record_start(key_count);
-  const Scheduler& scheduler = runtime_.get_scheduler();
-  auto read = [&runtime = runtime_, submit_time = scheduler.get_recent_time(),
-               base = std::move(batch->base), keys = std::move(batch->keys)] {
+  const MonotonicTime submit_time = runtime_.get_scheduler().get_recent_time();
+  auto read = [&runtime = runtime_, submit_time, base = std::move(batch->base),
+               keys = std::move(batch->keys)] {
     const Duration delay = runtime.get_monotonic_time() - submit_time;
     return std::pair(base->get_many(keys), delay);
   };
   auto [values, delay] = co_await run_in_background(runtime_, ThreadPool::read, std::move(read));
-  miss_limit_.record_finish(key_count, initial_count, delay, scheduler.get_recent_time());
+  const MonotonicTime now = runtime_.get_scheduler().get_recent_time();
+  miss_limit_.record_finish(key_count, initial_count, delay, std::max(now - submit_time, delay),
+                            now);
   batch->values = std::move(values);
   batch->finished.notify_all();
 }

@@ -8,8 +8,6 @@ overload.
 
 import collections
 import itertools
-import socket
-import struct
 import sys
 import threading
 import uuid
@@ -17,19 +15,7 @@ import uuid
 import bson
 from deployment import Deployment
 from harness import IS_CONTROL, run_case, wait_until
-from overload import SHED_MESSAGE, Overload
-
-
-class Connection:
-    def __init__(self, port):
-        self.socket = socket.create_connection(("127.0.0.1", port))
-        self.reader = self.socket.makefile("rb")
-
-    def run_command(self, command):
-        body = bson.encode({**command, "$db": "app"})
-        self.socket.sendall(struct.pack("<iiiiIB", len(body) + 21, 1, 0, 2013, 0, 0) + body)
-        (length,) = struct.unpack("<i", self.reader.read(4))
-        return bson.decode(self.reader.read(length - 4)[17:])
+from overload import SHED_MESSAGE, Connection, Overload
 
 
 def make_writes(tag, low, high):
