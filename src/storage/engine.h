@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -13,6 +14,7 @@
 #include "base/result.h"
 #include "storage/disk/ballast.h"
 #include "storage/disk/rate_limiter.h"
+#include "storage/lz4_codec.h"
 #include "storage/types.h"
 
 namespace waybill::storage {
@@ -76,6 +78,8 @@ struct EngineBatch {
     std::string_view key;
     // Nullopt removes the key.
     std::optional<std::string_view> value;
+    // Only a ValueFileEngine that has enabled its files accepts a compressed value.
+    Compression compression{};
 
     std::size_t get_byte_count() const { return key.size() + (value ? value->size() : 0); }
   };
@@ -84,6 +88,8 @@ struct EngineBatch {
   // In ascending key order, without duplicates.
   std::vector<Entry> entries;
   WriteHints hints;
+  // Owns the values that no memtable holds in this form.
+  std::deque<std::string> buffers{};
 };
 
 struct EngineFile {

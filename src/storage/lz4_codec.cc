@@ -42,4 +42,12 @@ bool decompress_lz4(std::string_view bytes, std::string_view dictionary, std::sp
                                        int(dictionary.size())) == int(value.size());
 }
 
+std::string_view Compression::decode_value(std::string_view stored, std::string& buffer) const {
+  if (!is_compressed()) return stored;
+  buffer.resize(value_bytes);
+  CHECK(decompress_lz4(stored, *dictionary, buffer),
+        "a block of {} bytes does not decompress to value_bytes={}", stored.size(), value_bytes);
+  return buffer;
+}
+
 }  // namespace waybill::storage

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <memory>
 #include <span>
+#include <string>
 #include <string_view>
 
 union LZ4_stream_u;
@@ -30,5 +32,19 @@ class Lz4Encoder {
 // Returns false unless `bytes` decompresses to exactly value.size() bytes.
 [[nodiscard]] bool decompress_lz4(std::string_view bytes, std::string_view dictionary,
                                   std::span<char> value);
+
+// Describes a value in memory that may be an LZ4 block, which is shorter than the value.
+struct Compression {
+  // A shorter value is never compressed.
+  static constexpr std::size_t min_value_bytes = 64;
+
+  // Null if the value is not compressed.
+  const std::string_view* dictionary = nullptr;
+  std::uint32_t value_bytes = 0;
+
+  bool is_compressed() const { return dictionary != nullptr; }
+  // Returns the value that `stored` holds: `stored` itself, or a view of `buffer`.
+  std::string_view decode_value(std::string_view stored, std::string& buffer) const;
+};
 
 }  // namespace waybill::storage

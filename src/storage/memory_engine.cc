@@ -165,7 +165,7 @@ std::vector<std::pair<std::size_t, std::size_t>> find_obsolete_positions(const I
 EncodedTable encode_table(const Index& index, std::string_view values, const EngineBatch& batch) {
   EncodedTable table;
   std::size_t added_bytes = 0;
-  for (const auto& [key, value] : batch.entries)
+  for (const auto& [key, value, compression] : batch.entries)
     added_bytes += key.size() + value.value_or("").size();
   table.index.reserve_successor(index, batch.entries.size(), added_bytes);
   table.content.reserve(index.get_value_offset(index.size()) + added_bytes +
@@ -187,7 +187,7 @@ EncodedTable encode_table(const Index& index, std::string_view values, const Eng
       table.index.append_entries(index, std::exchange(position, next), next);
     }
   };
-  for (const auto& [key, value] : batch.entries) {
+  for (const auto& [key, value, compression] : batch.entries) {
     if (!value) continue;
     copy_until(index.find_lower_bound(key));
     table.content += *value;

@@ -202,25 +202,21 @@ Task<Result<std::string>> LostRangeLoader::clear_documents(const LoadIdentity& i
 Task<Status> LostRangeLoader::remove_documents(const LoadIdentity& identity,
                                                std::span<const storage::KeyValue> entries) {
   WriteBatch write_batch(context_);
-  auto next = entries.begin();
-  const WriteBatch::Step step = [&]() -> Status {
-    ASSIGN_OR_RETURN(const Collection* collection, find_load(identity));
-    // This request is a late duplicate, so the entries may be the load's own.
-    if (collection->record.lost_ranges().phase() != LostRanges::CLEARING) {
-      next = entries.end();
-      return {};
-    }
-    const auto stage_removal = [&](const storage::KeyValue& entry) -> Status {
-      DocumentChange removal{
-          .key = std::string_view(entry.key).substr(collection->schema->document_prefix.size())};
-      ASSIGN_OR_RETURN(removal.old_document, write_batch.read(entry.key));
-      if (!removal.old_document) return {};
-      return document_writer_.stage_change(write_batch, *collection, removal, make_load_rules());
-    };
-    ASSIGN_OR_RETURN(next, write_batch.stage_slice(next, entries.end(), stage_removal));
+  const Collection* collection = nullptr;
+  const WriteBatch::Step begin_step = [&]() -> Status {
+    ASSIGN_OR_RETURN(collection, find_load(identity));
     return {};
   };
-  while (next != entries.end()) CO_RETURN_IF_ERROR(co_await write_batch.run_step(step));
+  const WriteBatch::ItemStep stage_removal = [&](std::size_t index) -> Status {
+    // This request is a late duplicate, so the entries may be the load's own.
+    if (collection->record.lost_ranges().phase() != LostRanges::CLEARING) return {};
+    const std::string_view key = entries[index].key;
+    DocumentChange removal{.key = key.substr(collection->schema->document_prefix.size())};
+    ASSIGN_OR_RETURN(removal.old_document, write_batch.read(key));
+    if (!removal.old_document) return {};
+    return document_writer_.stage_change(write_batch, *collection, removal, make_load_rules());
+  };
+  CO_RETURN_IF_ERROR(co_await write_batch.run_slices(entries.size(), begin_step, stage_removal));
   co_return co_await write_batch.wait_for_commit();
 }
 
@@ -230,54 +226,55 @@ Task<Result<messages::LoadDocumentsReply>> LostRangeLoader::load_documents(
     co_return make_error(ErrorCode::bad_value, "a load has {} keys for {} documents",
                          request.keys_size(), request.documents_size());
   }
-  struct Item {
-    std::string_view key;
-    storage::Value document;
-    Status refusal;
-  };
-  std::vector<Item> items;
-  items.reserve(request.keys_size());
-  for (int index = 0; index < request.keys_size(); ++index)
-    items.push_back({request.keys(index), storage::make_value(request.documents(index))});
-  WriteBatch write_batch(context_);
-  auto next = items.begin();
-  const WriteBatch::Step step = [&]() -> Status {
+  std::string prefix;
+  const auto find_collection = [&]() -> Result<const Collection*> {
     ASSIGN_OR_RETURN(const Collection* collection, find_load(request.identity()));
     RETURN_IF_ERROR(require_loading(*collection));
-    RETURN_IF_ERROR(context_.store.check_free_space());
-    const auto stage_item = [&](Item& item) {
-      return stage_document(write_batch, *collection, item.key, item.document, item.refusal);
-    };
-    ASSIGN_OR_RETURN(next, write_batch.stage_slice(next, items.end(), stage_item));
-    return {};
+    if (prefix.empty()) prefix = collection->schema->document_prefix;
+    if (prefix == collection->schema->document_prefix) return collection;
+    return make_error(ErrorCode::conflicting_operation_in_progress,
+                      "the shard key of {} has changed; repeat the command",
+                      collection->schema->name);
   };
-  while (next != items.end()) CO_RETURN_IF_ERROR(co_await write_batch.run_step(step));
-  CO_RETURN_IF_ERROR(co_await write_batch.wait_for_commit());
-  messages::LoadDocumentsReply reply;
-  for (const Item& item : items) {
-    if (item.refusal.ok()) continue;
-    if (reply.refused_count() == 0) reply.set_first_refusal(item.refusal.error().message);
-    reply.set_refused_count(reply.refused_count() + 1);
+  CO_RETURN_IF_ERROR(context_.replica.check_primary());
+  CO_ASSIGN_OR_RETURN(const Collection* collection, find_collection());
+  std::vector<LoadItem> items;
+  items.reserve(request.keys_size());
+  for (int index = 0; index < request.keys_size(); ++index) {
+    const std::string& key = request.keys(index);
+    if (!collection->lost.contains(key) || request.documents(index).empty()) {
+      co_return make_error(ErrorCode::bad_value,
+                           "the key 0x{} of {} is not lost, or has no document", to_hex(key),
+                           collection->schema->name);
+    }
+    items.push_back({prefix + key, storage::make_value(request.documents(index))});
   }
+  Refusals refusals;
+  const auto stage_item = [&](WriteBatch& write_batch, const Collection& current,
+                              const LoadItem& item) {
+    return stage_document(write_batch, current, item, refusals);
+  };
+  const LoadTarget target{document_writer_.get_load_dictionaries(), find_collection, stage_item,
+                          make_load_rules()};
+  CO_RETURN_IF_ERROR(co_await shard::load_documents(context_, target, std::move(items)));
+  messages::LoadDocumentsReply reply;
+  reply.set_refused_count(refusals.size());
+  if (!refusals.empty()) reply.set_first_refusal(refusals.begin()->second);
   co_return reply;
 }
 
 Status LostRangeLoader::stage_document(WriteBatch& write_batch, const Collection& collection,
-                                       std::string_view key, const storage::Value& document,
-                                       Status& refusal) {
-  if (!collection.lost.contains(key)) {
-    return make_error(ErrorCode::bad_value, "the key 0x{} of {} is not lost", to_hex(key),
-                      collection.schema->name);
-  }
-  if (!refusal.ok()) return {};
-  ASSIGN_OR_RETURN(const storage::Value existing,
-                   write_batch.read(collection.schema->make_document_key(key)));
+                                       const LoadItem& item, Refusals& refusals) {
+  if (refusals.contains(item.key)) return {};
+  ASSIGN_OR_RETURN(const storage::Value existing, write_batch.read(item.key));
   // An earlier attempt of the request has stored it.
   if (existing) return {};
-  Status status = document_writer_.stage_change(write_batch, collection, {key, nullptr, document},
-                                                make_load_rules());
-  if (!status.ok() && is_internal_code(status.error().code)) return status;
-  refusal = std::move(status);
+  const std::string_view key =
+      std::string_view(item.key).substr(collection.schema->document_prefix.size());
+  Status status = document_writer_.stage_change(write_batch, collection,
+                                                {key, nullptr, item.document}, make_load_rules());
+  if (status.ok() || is_internal_code(status.error().code)) return status;
+  refusals.emplace(item.key, status.error().message);
   return {};
 }
 

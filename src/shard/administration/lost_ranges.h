@@ -2,6 +2,7 @@
 
 // The contracts are in messages/lost_ranges.proto.
 
+#include <map>
 #include <span>
 
 #include "messages/lost_ranges.h"
@@ -13,6 +14,7 @@ namespace waybill::shard {
 
 class DocumentWriter;
 class Statistics;
+struct LoadItem;
 
 // Sets record.lost_ranges for the change of the owned keys from `formerly_owned` to those of
 // `request`.
@@ -28,6 +30,9 @@ class LostRangeLoader {
                   rpc::Server& server);
 
  private:
+  // Error messages by storage key.
+  using Refusals = std::map<std::string, std::string>;
+
   Task<Result<messages::ListLostRangesReply>> list_lost_ranges();
   Task<Result<messages::BeginLoadReply>> begin_load(const messages::BeginLoadRequest& request);
   Task<Result<messages::LoadDocumentsReply>> load_documents(
@@ -47,9 +52,9 @@ class LostRangeLoader {
                                             std::string resume_key);
   Task<Status> remove_documents(const messages::LoadIdentity& identity,
                                 std::span<const storage::KeyValue> entries);
-  // Sets `refusal` instead of failing if an index refuses the document.
-  Status stage_document(WriteBatch& write_batch, const Collection& collection, std::string_view key,
-                        const storage::Value& document, Status& refusal);
+  // Adds to `refusals` instead of failing if an index refuses the document.
+  Status stage_document(WriteBatch& write_batch, const Collection& collection, const LoadItem& item,
+                        Refusals& refusals);
 
   LogContext& context_;
   DocumentWriter& document_writer_;

@@ -228,19 +228,17 @@ class Rekeying {
 
   Task<Status> write_documents(Action action, const std::vector<storage::Value>& documents) {
     CO_RETURN_IF_ERROR(context_.store.check_free_space());
-    auto next = documents.begin();
-    const WriteBatch::Step step = [&]() -> Status {
+    std::optional<Collection> rekeyed;
+    const WriteBatch::Step begin_step = [&]() -> Status {
       ASSIGN_OR_RETURN(const Collection* collection, find_collection());
-      const Collection rekeyed{collection->record, new_schema_, collection->owned};
-      const auto stage_next = [&](const storage::Value& document) {
-        return stage_document(action, document, rekeyed);
-      };
-      ASSIGN_OR_RETURN(next, write_batch_.stage_slice(next, documents.end(), stage_next));
+      rekeyed.emplace(Collection{collection->record, new_schema_, collection->owned});
       return {};
     };
+    const WriteBatch::ItemStep stage_item = [&](std::size_t index) {
+      return stage_document(action, documents[index], *rekeyed);
+    };
     CO_RETURN_IF_ERROR(co_await write_batch_.wait_for_commit());
-    while (next != documents.end()) CO_RETURN_IF_ERROR(co_await write_batch_.run_step(step));
-    co_return Status();
+    co_return co_await write_batch_.run_slices(documents.size(), begin_step, stage_item);
   }
 
   Status stage_document(Action action, const storage::Value& document, const Collection& rekeyed) {

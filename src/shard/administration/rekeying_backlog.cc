@@ -26,9 +26,10 @@ RekeyingBacklog::~RekeyingBacklog() {
 
 void RekeyingBacklog::collect_changes(std::span<const Mutation> mutations) {
   for (const Mutation& mutation : mutations) {
-    if (mutation.kind == MutationKind::remove_range || !mutation.key.starts_with(document_prefix_))
-      continue;
-    if (keys_.insert(mutation.key).second && mutation.value) byte_count_ += mutation.value->size();
+    if (!mutation.key.starts_with(document_prefix_)) continue;
+    const std::size_t key_count = keys_.size();
+    visit_changed_keys(mutation, [&](std::string_view key) { keys_.emplace(key); });
+    if (keys_.size() > key_count && mutation.value) byte_count_ += mutation.value->size();
   }
   update_pause();
 }

@@ -7,6 +7,11 @@
 
 namespace waybill::shard {
 
+// The donor has checked the documents, and change streams do not see them.
+inline ChangeRules make_migration_rules() {
+  return {.is_checked = false, .put_kind = MutationKind::put_uncached};
+}
+
 // Stages a donor's chunk on the recipient: documents with their index entries, marks merged with
 // the recipient's own, and the retry records of current marks.
 class ChunkWriter {
@@ -14,15 +19,16 @@ class ChunkWriter {
   // Takes the items of `chunk`, which has a value for each key.
   ChunkWriter(DocumentWriter& writer, messages::FetchChunkReply& chunk);
 
+  // Removes the documents from a chunk of the copy, for a LoadPipeline.
+  std::vector<LoadItem> extract_documents(std::string_view document_prefix);
+
   // An idempotent step that stages the next slice of items.
   Status stage_items(WriteBatch& write_batch, const Collection& collection);
   bool is_complete() const { return next_item_ == items_.end(); }
 
  private:
-  struct Item {
-    std::string key;
-    storage::Value value;
-  };
+  // `document` is the value of any key, and null for a removal.
+  using Item = LoadItem;
 
   Status stage_item(WriteBatch& write_batch, const Collection& collection, const Item& item) const;
   Status stage_mark(WriteBatch& write_batch, const Item& item) const;
@@ -33,7 +39,6 @@ class ChunkWriter {
   DocumentWriter& writer_;
   std::vector<Item> items_;
   std::vector<Item>::const_iterator next_item_;
-  bool holds_changes_;
   std::int64_t donor_time_ms_;
 };
 

@@ -70,7 +70,8 @@ bool MigrationSource::Filter::is_transferred(std::string_view key,
 void MigrationSource::collect_changes(std::span<const Mutation> mutations) {
   if (!is_collecting_) return;
   for (const Mutation& mutation : mutations) {
-    if (mutation.kind == MutationKind::remove_range) continue;
+    // Runs hold index entries, or the documents of lost ranges, which cannot move.
+    if (!has_single_key(mutation.kind)) continue;
     std::optional<std::string_view> value;
     if (mutation.value) value = *mutation.value;
     if (!filter_.is_transferred(mutation.key, value)) continue;

@@ -56,23 +56,19 @@ Task<Status> OrphanCleaner::remove_index_entries(IncarnationId incarnation,
     CO_ASSIGN_OR_RETURN(std::vector<storage::KeyValue> entries,
                         co_await read_paced_chunk(context_.store, reader));
     WriteBatch write_batch(context_);
-    auto next = entries.begin();
-    const WriteBatch::Step step = [&]() -> Status {
-      const Collection* collection = find_orphan_holder(context_.catalog, incarnation, interval);
-      if (collection == nullptr) {
-        next = entries.end();
-        return {};
-      }
-      const auto stage_removal = [&](const storage::KeyValue& entry) {
-        const DocumentChange removal{std::string_view(entry.key).substr(prefix.size()),
-                                     storage::make_value(entry.value), nullptr};
-        return document_writer_.stage_change(write_batch, *collection, removal,
-                                             {.put_kind = std::nullopt});
-      };
-      ASSIGN_OR_RETURN(next, write_batch.stage_slice(next, entries.end(), stage_removal));
-      return {};
+    const Collection* collection = nullptr;
+    const WriteBatch::Step begin_step = [&] {
+      collection = find_orphan_holder(context_.catalog, incarnation, interval);
+      return Status();
     };
-    while (next != entries.end()) CO_RETURN_IF_ERROR(co_await write_batch.run_step(step));
+    const WriteBatch::ItemStep stage_removal = [&](std::size_t index) {
+      if (collection == nullptr) return Status();
+      const DocumentChange removal{std::string_view(entries[index].key).substr(prefix.size()),
+                                   storage::make_value(entries[index].value), nullptr};
+      return document_writer_.stage_change(write_batch, *collection, removal,
+                                           {.put_kind = std::nullopt});
+    };
+    CO_RETURN_IF_ERROR(co_await write_batch.run_slices(entries.size(), begin_step, stage_removal));
     CO_RETURN_IF_ERROR(co_await write_batch.wait_for_commit());
   }
   co_return Status();

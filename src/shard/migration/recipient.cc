@@ -141,27 +141,36 @@ Task<Status> Recipient::transfer_range(WriteBatch& write_batch,
 
 Task<Status> Recipient::copy_range(WriteBatch& write_batch, std::uint64_t migration_id,
                                    ChunkStream& stream) {
-  // The log index and the size of each chunk that may be uncommitted.
-  std::deque<std::pair<replication::LogIndex, std::size_t>> pending_chunks;
-  std::size_t pending_bytes = 0;
+  CO_ASSIGN_OR_RETURN(const Collection* collection, find_collection(migration_id));
+  const std::string document_prefix = collection->schema->document_prefix;
+  const auto stage_item = [&](WriteBatch& batch, const Collection& current, const LoadItem& item) {
+    const std::string_view key = std::string_view(item.key).substr(document_prefix.size());
+    return document_writer_.stage_change(batch, current, {key, nullptr, item.document},
+                                         make_migration_rules());
+  };
+  LoadPipeline pipeline(
+      context_,
+      {document_writer_.get_load_dictionaries(), [&] { return find_collection(migration_id); },
+       stage_item, make_migration_rules(), storage::IoConsumer::migration},
+      context_.options.migration_window_bytes);
+  std::size_t uncommitted_bytes = 0;
   while (stream.is_copying()) {
-    CO_ASSIGN_OR_RETURN(messages::FetchChunkReply chunk, co_await stream.take_chunk());
+    CO_ASSIGN_OR_RETURN(messages::FetchChunkReply chunk, co_await take_chunk(stream));
     const std::size_t chunk_bytes = chunk.ByteSizeLong();
+    ChunkWriter writer(document_writer_, chunk);
+    CO_RETURN_IF_ERROR(co_await (
+        chunk.holds_changes() ? pipeline.finish_loads()
+                              : pipeline.add_documents(writer.extract_documents(document_prefix))));
+    if (writer.is_complete()) continue;
     CO_RETURN_IF_ERROR(context_.store.check_free_space());
     co_await context_.store.get_io_budget().acquire_bytes(storage::IoConsumer::migration,
                                                           chunk_bytes);
-    // A deferred follower would get 20 ms of chunks in one long turn.
-    context_.replica.suspend_deferral();
-    // The copy shares the clients' log syncs.
-    CO_RETURN_IF_ERROR(co_await append_chunk(write_batch, migration_id, chunk, Urgency::batched));
-    pending_chunks.emplace_back(write_batch.get_last_position().index, chunk_bytes);
-    for (pending_bytes += chunk_bytes; pending_bytes > context_.options.migration_window_bytes;
-         pending_chunks.pop_front()) {
-      CO_RETURN_IF_ERROR(
-          co_await context_.replica.wait_for_applied(pending_chunks.front().first, no_deadline));
-      pending_bytes -= pending_chunks.front().second;
-    }
+    CO_RETURN_IF_ERROR(co_await append_items(write_batch, migration_id, writer, Urgency::batched));
+    if ((uncommitted_bytes += chunk_bytes) < context_.options.migration_window_bytes) continue;
+    CO_RETURN_IF_ERROR(co_await write_batch.wait_for_commit());
+    uncommitted_bytes = 0;
   }
+  CO_RETURN_IF_ERROR(co_await pipeline.finish_loads());
   // Whatever commits before the fence is requested does not lengthen the pause.
   co_return co_await write_batch.wait_for_commit();
 }
@@ -171,39 +180,51 @@ Task<Status> Recipient::catch_up(WriteBatch& write_batch, std::uint64_t migratio
                                  ChunkStream& stream) {
   std::uint64_t previous_bytes = std::numeric_limits<std::uint64_t>::max();
   for (bool is_converging = true; is_converging;) {
-    CO_ASSIGN_OR_RETURN(messages::FetchChunkReply chunk, co_await stream.take_chunk());
+    CO_ASSIGN_OR_RETURN(messages::FetchChunkReply chunk, co_await take_chunk(stream));
     const std::uint64_t change_bytes = chunk.ByteSizeLong() + chunk.backlog_bytes();
     is_converging = change_bytes > context_.options.migration_chunk_bytes &&
                     change_bytes < (chunk.is_caught_up() ? previous_bytes / 2 : previous_bytes);
     previous_bytes = change_bytes;
-    CO_RETURN_IF_ERROR(co_await append_chunk(write_batch, migration_id, chunk, Urgency::immediate));
+    ChunkWriter writer(document_writer_, chunk);
+    CO_RETURN_IF_ERROR(
+        co_await append_items(write_batch, migration_id, writer, Urgency::immediate));
     CO_RETURN_IF_ERROR(co_await write_batch.wait_for_commit());
   }
   // Clients wait from here on.
   set_work_class(context_.runtime, WorkClass::point);
   stream.require_fence();
   while (true) {
-    CO_ASSIGN_OR_RETURN(messages::FetchChunkReply chunk, co_await stream.take_chunk());
-    CO_RETURN_IF_ERROR(co_await append_chunk(write_batch, migration_id, chunk, Urgency::immediate));
+    CO_ASSIGN_OR_RETURN(messages::FetchChunkReply chunk, co_await take_chunk(stream));
+    ChunkWriter writer(document_writer_, chunk);
+    CO_RETURN_IF_ERROR(co_await append_items(write_batch, migration_id, writer, Urgency::immediate,
+                                             chunk.is_final()));
     if (chunk.is_final()) co_return co_await write_batch.wait_for_commit();
   }
 }
 
-Task<Status> Recipient::append_chunk(WriteBatch& write_batch, std::uint64_t migration_id,
-                                     messages::FetchChunkReply& chunk, Urgency urgency) {
+Task<Result<messages::FetchChunkReply>> Recipient::take_chunk(ChunkStream& stream) {
+  Result<messages::FetchChunkReply> chunk = co_await stream.take_chunk();
+  if (chunk.ok()) received_bytes_.increment(chunk->ByteSizeLong());
+  co_return chunk;
+}
+
+Result<const Collection*> Recipient::find_collection(std::uint64_t migration_id) const {
   const Catalog& catalog = context_.catalog;
-  received_bytes_.increment(chunk.ByteSizeLong());
-  ChunkWriter writer(document_writer_, chunk);
+  if (!catalog.is_migration_active(migration_id))
+    return make_error(ErrorCode::migration_finished, "migration {} was aborted", migration_id);
+  const MigrationRecord& record = catalog.get_migration();
+  CHECK(record.phase() == MigrationRecord::RECEIVING, "migration {} receives a chunk in phase={}",
+        migration_id, int{record.phase()});
+  return catalog.find_collection(IncarnationId{record.incarnation()});
+}
+
+Task<Status> Recipient::append_items(WriteBatch& write_batch, std::uint64_t migration_id,
+                                     ChunkWriter& writer, Urgency urgency, bool is_final) {
   const WriteBatch::Step step = [&]() -> Status {
-    if (!catalog.is_migration_active(migration_id)) {
-      return make_error(ErrorCode::migration_finished, "migration {} was aborted", migration_id);
-    }
-    MigrationRecord record = catalog.get_migration();
-    CHECK(record.phase() == MigrationRecord::RECEIVING, "migration {} receives a chunk in phase={}",
-          migration_id, int{record.phase()});
-    const Collection& collection = *catalog.find_collection(IncarnationId{record.incarnation()});
-    RETURN_IF_ERROR(writer.stage_items(write_batch, collection));
-    if (chunk.is_final() && writer.is_complete()) {
+    ASSIGN_OR_RETURN(const Collection* collection, find_collection(migration_id));
+    RETURN_IF_ERROR(writer.stage_items(write_batch, *collection));
+    if (is_final && writer.is_complete()) {
+      MigrationRecord record = context_.catalog.get_migration();
       record.set_phase(MigrationRecord::PREPARED);
       stage_migration(write_batch, record);
     }

@@ -8,6 +8,8 @@
 
 namespace waybill::shard {
 
+class ChunkWriter;
+struct Collection;
 class Statistics;
 
 // Drives a migration from the recipient's primary: copy, catch up, have the donor fence, prepare.
@@ -30,8 +32,11 @@ class Recipient {
                               const messages::MigrationDescription& migration);
   Task<Status> copy_range(WriteBatch& write_batch, std::uint64_t migration_id, ChunkStream& stream);
   Task<Status> catch_up(WriteBatch& write_batch, std::uint64_t migration_id, ChunkStream& stream);
-  Task<Status> append_chunk(WriteBatch& write_batch, std::uint64_t migration_id,
-                            messages::FetchChunkReply& chunk, replication::Urgency urgency);
+  Task<Result<messages::FetchChunkReply>> take_chunk(ChunkStream& stream);
+  Result<const Collection*> find_collection(std::uint64_t migration_id) const;
+  Task<Status> append_items(WriteBatch& write_batch, std::uint64_t migration_id,
+                            ChunkWriter& writer, replication::Urgency urgency,
+                            bool is_final = false);
 
   LogContext& context_;
   DocumentWriter& document_writer_;

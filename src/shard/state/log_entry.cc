@@ -3,7 +3,6 @@
 #include <optional>
 
 #include "base/bytes.h"
-#include "storage/store/sorted_run.h"
 
 namespace waybill::shard {
 namespace {
@@ -39,11 +38,11 @@ std::optional<MutationView> consume_mutation(std::string_view& bytes) {
   const std::size_t key_size = load_little_endian<std::uint32_t>(bytes.data() + 1);
   const std::size_t value_size = load_little_endian<std::uint32_t>(bytes.data() + 5);
   const std::size_t size = header_bytes + key_size + value_size;
-  const bool is_known = kind >= MutationKind::put && kind <= MutationKind::change_record;
+  const bool is_known = kind >= MutationKind::put && kind <= MutationKind::put_compressed_run;
   if (!is_known || key_size == 0 || size > bytes.size()) return std::nullopt;
   const MutationView view{kind, bytes.substr(header_bytes, key_size),
                           bytes.substr(size - value_size, value_size)};
-  if (kind == MutationKind::put_run && !storage::SortedRun::is_well_formed(view.value)) {
+  if (is_run(kind) && !storage::SortedRun::is_well_formed(view.value, get_run_format(kind))) {
     return std::nullopt;
   }
   bytes.remove_prefix(size);
@@ -51,6 +50,14 @@ std::optional<MutationView> consume_mutation(std::string_view& bytes) {
 }
 
 }  // namespace
+
+void visit_changed_keys(const Mutation& mutation,
+                        absl::FunctionRef<void(std::string_view key)> visitor) {
+  if (has_single_key(mutation.kind)) return visitor(mutation.key);
+  if (!is_run(mutation.kind)) return;
+  const storage::SortedRun run(mutation.value, get_run_format(mutation.kind));
+  for (std::size_t index = 0; index < run.size(); ++index) visitor(run[index].key);
+}
 
 std::size_t get_encoded_size(const Mutation& mutation) {
   if (mutation.is_in_fragments) return 0;

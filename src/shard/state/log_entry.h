@@ -16,6 +16,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "storage/store/sorted_run.h"
 #include "storage/types.h"
 
 namespace waybill::shard {
@@ -36,11 +37,23 @@ enum class MutationKind : std::uint8_t {
   consume_fragment = 7,
   // Changes no key. Its key is Mutation::change_record of the preceding mutation.
   change_record = 8,
+  // As put_run, for documents in SortedRun::Format::compressed. From ClusterVersion::release_0_3.
+  put_compressed_run = 9,
 };
+
+inline bool is_run(MutationKind kind) {
+  return kind == MutationKind::put_run || kind == MutationKind::put_compressed_run;
+}
+
+// Requires is_run(kind).
+inline storage::SortedRun::Format get_run_format(MutationKind kind) {
+  using Format = storage::SortedRun::Format;
+  return kind == MutationKind::put_run ? Format::plain : Format::compressed;
+}
 
 // False if the mutation affects other keys than its own.
 inline bool has_single_key(MutationKind kind) {
-  return kind != MutationKind::remove_range && kind != MutationKind::put_run;
+  return kind != MutationKind::remove_range && !is_run(kind);
 }
 
 struct Mutation {
@@ -57,6 +70,10 @@ struct Mutation {
   // With a change_record: the document that it replaces, for snapshots. It is not logged.
   storage::Value old_document;
 };
+
+// Visits the storage keys that `mutation` puts or removes one by one.
+void visit_changed_keys(const Mutation& mutation,
+                        absl::FunctionRef<void(std::string_view key)> visitor);
 
 // Returns the number of bytes that `mutation` adds to a payload.
 std::size_t get_encoded_size(const Mutation& mutation);

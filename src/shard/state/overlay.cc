@@ -3,21 +3,21 @@
 #include <algorithm>
 #include <ranges>
 
-#include "storage/store/sorted_run.h"
+#include "shard/state/storage_keys.h"
 
 namespace waybill::shard {
 namespace {
 
 void collect_mutation(const Mutation& mutation, const storage::KeyRange& range,
                       Overlay::Changes& changes) {
-  if (mutation.kind == MutationKind::put_run) {
-    for (std::string_view rest = *mutation.value; !rest.empty();) {
-      const storage::SortedRun::Entry entry = storage::SortedRun::load_entry(rest.data());
-      if (!range.is_below_end(entry.key)) return;
-      if (entry.key >= range.begin) {
-        changes.insert_or_assign(std::string(entry.key), entry.copy_value());
-      }
-      rest.remove_prefix(storage::SortedRun::get_encoded_size(entry));
+  // Checks of unique keys must not pay for the documents of a bulk load.
+  const bool is_beyond_documents =
+      mutation.kind == MutationKind::put_compressed_run && range.begin.starts_with(index_tag);
+  if (is_run(mutation.kind) && range.is_below_end(mutation.key) && !is_beyond_documents) {
+    const storage::SortedRun run(mutation.value, get_run_format(mutation.kind));
+    for (std::size_t index = run.find_lower_bound(range.begin);
+         index < run.size() && range.is_below_end(run[index].key); ++index) {
+      changes.insert_or_assign(std::string(run[index].key), run[index].copy_value());
     }
   }
   if (has_single_key(mutation.kind) && range.contains(mutation.key)) {
@@ -37,7 +37,7 @@ Overlay::Changes Overlay::find_changes(const storage::KeyRange& range) {
     const Mutation& mutation = mutations_[ordered_count_];
     const std::size_t number = first_number_ + ordered_count_;
     if (has_single_key(mutation.kind)) ordered_numbers_.emplace(mutation.key, number);
-    if (mutation.kind == MutationKind::put_run) run_numbers_.push_back(number);
+    if (is_run(mutation.kind)) run_numbers_.push_back(number);
   }
   std::vector<std::size_t> numbers(run_numbers_.begin(), run_numbers_.end());
   for (auto entry = ordered_numbers_.lower_bound(range.begin);
@@ -56,7 +56,7 @@ void Overlay::unorder_first_mutation() {
   const Mutation& mutation = mutations_.front();
   if (has_single_key(mutation.kind))
     ordered_numbers_.erase(ordered_numbers_.lower_bound(mutation.key));
-  if (mutation.kind == MutationKind::put_run) run_numbers_.pop_front();
+  if (is_run(mutation.kind)) run_numbers_.pop_front();
   --ordered_count_;
 }
 

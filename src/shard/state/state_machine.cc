@@ -28,7 +28,7 @@ void add_to_batch(storage::WriteBatch& batch, Mutation& mutation) {
   storage::Value value = std::move(mutation.value);
   if (mutation.kind == MutationKind::remove_range)
     return batch.remove_range({mutation.key, *value});
-  if (mutation.kind == MutationKind::put_run) return batch.put_run(std::move(value));
+  if (is_run(mutation.kind)) return batch.put_run(std::move(value), get_run_format(mutation.kind));
   const bool is_cached = value && mutation.kind != MutationKind::put_uncached;
   batch.put(mutation.key, std::move(value),
             is_cached ? storage::CachePolicy::keep : storage::CachePolicy::bypass);
@@ -44,7 +44,9 @@ void update_shard_key_cache(LogContext& context, const Mutation& mutation) {
   // The layout that a re-keying is building has no entries yet.
   if (collection == nullptr || !key.starts_with(collection->schema->document_prefix)) return;
   if (collection->schema->pattern.includes_ranged_id()) return;
-  context.shard_key_cache.observe_put(collection->schema->get_shard_key_prefix(key), key);
+  visit_changed_keys(mutation, [&](std::string_view put_key) {
+    context.shard_key_cache.observe_put(collection->schema->get_shard_key_prefix(put_key), put_key);
+  });
 }
 
 // apply_entry reads the key again, and reports any error.

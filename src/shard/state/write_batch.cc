@@ -1,6 +1,7 @@
 #include "shard/state/write_batch.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "shard/ownership/catalog.h"
 #include "shard/state/storage_keys.h"
@@ -210,6 +211,19 @@ Task<Status> WriteBatch::run_step(const Step& step, replication::Urgency urgency
     }
     CO_RETURN_IF_ERROR(co_await load_missing());
   }
+}
+
+Task<Status> WriteBatch::run_slices(std::size_t item_count, const Step& begin_step,
+                                    const ItemStep& stage_item, replication::Urgency urgency) {
+  const auto indexes = std::views::iota(std::size_t{0}, item_count);
+  auto next = indexes.begin();
+  const Step step = [&]() -> Status {
+    RETURN_IF_ERROR(begin_step());
+    ASSIGN_OR_RETURN(next, stage_slice(next, indexes.end(), std::cref(stage_item)));
+    return {};
+  };
+  while (next != indexes.end()) CO_RETURN_IF_ERROR(co_await run_step(step, urgency));
+  co_return Status();
 }
 
 Task<Status> WriteBatch::commit_step(const Step& step) {

@@ -21,6 +21,7 @@ namespace waybill::shard {
 class WriteBatch {
  public:
   using Step = std::function<Status()>;
+  using ItemStep = std::function<Status(std::size_t item_index)>;
 
   struct RangeContent {
     Overlay::Changes entries;
@@ -114,6 +115,11 @@ class WriteBatch {
   // each load_missing, so `step` must be idempotent. No catalog change is pending while it runs.
   Task<Status> run_step(const Step& step,
                         replication::Urgency urgency = replication::Urgency::immediate);
+  // Stages `item_count` items in as many steps as they need. Each step calls `begin_step`, and then
+  // stage_slice with `stage_item`.
+  Task<Status> run_slices(std::size_t item_count, const Step& begin_step,
+                          const ItemStep& stage_item,
+                          replication::Urgency urgency = replication::Urgency::immediate);
   // run_step, then wait_for_commit.
   Task<Status> commit_step(const Step& step);
 

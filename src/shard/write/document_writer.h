@@ -13,6 +13,7 @@
 #include "shard/ownership/catalog.h"
 #include "shard/state/fragment_log.h"
 #include "shard/state/key_locks.h"
+#include "shard/write/bulk_load.h"
 #include "shard/write/change_plan.h"
 #include "shard/write/compiled_statement.h"
 #include "storage/store/load_budget.h"
@@ -40,7 +41,8 @@ class DocumentWriter {
 
   DocumentWriter(Runtime& runtime, Statistics& statistics)
       : state_{statistics, KeyLocks(runtime), FragmentRegistry(runtime),
-               storage::LoadBudget(runtime, 16 * work_sizes::batch_bytes)} {}
+               storage::LoadBudget(runtime, 16 * work_sizes::batch_bytes)},
+        load_dictionaries_(runtime) {}
 
   // Executes an update or delete on the latest `document` under `key`; see
   // CompiledStatement::evaluate.
@@ -66,12 +68,14 @@ class DocumentWriter {
     return state_.result_budget.track_value(std::move(result));
   }
 
+  LoadDictionaries& get_load_dictionaries() { return load_dictionaries_; }
   FragmentRegistry& get_fragment_registry() { return state_.fragments; }
   // See FragmentRegistry::run_cleanup.
   Task<> run_cleanup(LogContext& context) { return state_.fragments.run_cleanup(context); }
 
  private:
   State state_;
+  LoadDictionaries load_dictionaries_;
 };
 
 }  // namespace waybill::shard

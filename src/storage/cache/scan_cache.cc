@@ -79,17 +79,20 @@ class ScanCache::Segment {
     return {first, std::partition_point(first, batch.entries.end(), is_below_end)};
   }
 
-  // Returns a copy with `changes` applied, or null if it might exceed `max_bytes`.
+  // Returns a copy with `changes` applied, or null if it might exceed `max_bytes` or a change is
+  // compressed.
   std::shared_ptr<Segment> apply_changes(Changes changes, std::size_t max_bytes) const {
     std::size_t value_bytes = values_.size();
-    for (const auto& [key, value] : changes)
-      value_bytes += key.size() + (value ? value->size() : 0);
+    for (const EngineBatch::Entry& change : changes) {
+      if (change.compression.is_compressed()) return nullptr;
+      value_bytes += change.get_byte_count();
+    }
     if (value_bytes + keys_.size() > max_bytes) return nullptr;
     auto result = std::make_shared<Segment>(range_.begin);
     result->reserve_values(value_bytes);
     auto next = entries_.begin();
     const auto copy_next = [&] { result->append_entry(get_key(*next), get_value(*next)); };
-    for (const auto& [key, value] : changes) {
+    for (const auto& [key, value, compression] : changes) {
       for (; next != entries_.end() && get_key(*next) <= key; ++next) {
         if (get_key(*next) != key) copy_next();
       }

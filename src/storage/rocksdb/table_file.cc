@@ -41,11 +41,11 @@ Result<TableLayout> write_batch(rocksdb::SstFileWriter& writer, const EngineBatc
   }
   for (std::size_t index = 0; index < batch.entries.size(); ++index) {
     if (index + prefetch_distance < batch.entries.size()) {
-      const auto& [key, value] = batch.entries[index + prefetch_distance];
+      const auto& [key, value, compression] = batch.entries[index + prefetch_distance];
       prefetch_line(key.data());
       if (value) prefetch_bytes(value->data(), std::min(value->size(), max_prefetched_bytes));
     }
-    const auto& [key, value] = batch.entries[index];
+    const auto& [key, value, compression] = batch.entries[index];
     RETURN_IF_ERROR(convert_status(value ? writer.Put(key, *value) : writer.Delete(key)));
     // The size excludes the block that holds `key`.
     layout.last_block_offset = writer.FileSize();

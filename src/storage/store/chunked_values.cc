@@ -17,6 +17,8 @@ constexpr std::string_view size_prefix = "\xFF\xFF\x73";
 constexpr std::string_view marker_prefix = "\xFF\xFF\xFF\xFF\xFF\xFF\xFF\xFF\xFF\xFF\xFF\xFF";
 constexpr std::size_t marker_bytes = marker_prefix.size() + sizeof(std::uint64_t);
 
+static_assert(marker_bytes < Compression::min_value_bytes);
+
 bool is_marker(std::string_view value) {
   return value.size() == marker_bytes && value.starts_with(marker_prefix);
 }
@@ -161,9 +163,10 @@ class ChunkedValues::Split {
   }
 
   void split_entry(std::size_t index) {
-    auto& [key, value] = batch_.entries[index];
+    auto& [key, value, compression] = batch_.entries[index];
     Size size;
-    if (value && (value->size() > chunk_bytes_ || is_marker(*value))) {
+    if (value && !compression.is_compressed() &&
+        (value->size() > chunk_bytes_ || is_marker(*value))) {
       for (; size.byte_count < value->size(); ++size.chunk_count) {
         const std::string_view chunk = value->substr(size.byte_count, chunk_bytes_);
         chunk_entries_.push_back({keep_bytes(make_chunk_key(key, size.chunk_count)), chunk});

@@ -26,7 +26,7 @@ class ChunkedValues {
   static Result<std::shared_ptr<ChunkedValues>> load(Engine& engine);
 
   // Engine::write, with each value above `chunk_bytes` in chunks. Restores `batch` before it
-  // returns.
+  // returns. No such value may be compressed.
   Status write_batch(Engine& engine, EngineBatch& batch, std::size_t chunk_bytes);
   // Returns zero unless the engine has the value in chunks. Does not block.
   std::uint64_t find_value_bytes(std::string_view key) const;

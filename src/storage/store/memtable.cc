@@ -262,7 +262,8 @@ Status Memtable::visit_above_runs(const KeyRange& range, Direction direction, co
   return {};
 }
 
-EngineBatch Memtable::to_engine_batch(const WriteHints& hints) const {
+EngineBatch Memtable::to_engine_batch(const WriteHints& hints,
+                                      std::size_t max_compressed_value_bytes) const {
   EngineBatch batch{.hints = hints};
   if (!root_) return batch;
   batch.removed_ranges = root_->removed_ranges;
@@ -277,15 +278,21 @@ EngineBatch Memtable::to_engine_batch(const WriteHints& hints) const {
   if (root_->runs.empty()) return batch;
   const std::vector<EngineBatch::Entry> records = std::exchange(batch.entries, {});
   std::size_t run_entry_count = 0;
-  visit_runs([&](std::string_view, std::string_view) { return ++run_entry_count > 0; });
+  visit_runs([&](const SortedRun::Entry& /*entry*/) { return ++run_entry_count > 0; });
   // The Store adds one entry.
   batch.entries.reserve(records.size() + run_entry_count + 1);
   auto record = records.begin();
-  visit_runs([&](std::string_view key, std::string_view value) {
+  visit_runs([&](const SortedRun::Entry& entry) {
+    const auto& [key, value, compression] = entry;
     while (record != records.end() && record->key < key) batch.entries.push_back(*record++);
     if (record != records.end() && record->key == key) return true;
-    batch.entries.push_back({key});
-    if (!value.empty()) batch.entries.back().value = value;
+    if (entry.is_removal()) {
+      batch.entries.push_back({key});
+    } else if (compression.value_bytes <= max_compressed_value_bytes) {
+      batch.entries.push_back({key, value, compression});
+    } else {
+      batch.entries.push_back({key, compression.decode_value(value, batch.buffers.emplace_back())});
+    }
     return true;
   });
   batch.entries.insert(batch.entries.end(), record, records.end());
@@ -305,7 +312,7 @@ void Memtable::free_content(const WriteHints& hints) {
   }
 }
 
-void Memtable::visit_runs(const Visitor& visitor) const {
+void Memtable::visit_runs(RunStack::EntryVisitor visitor) const {
   for (const KeyRange& part : subtract_removed_ranges({})) root_->runs.visit_entries(part, visitor);
 }
 

@@ -52,8 +52,10 @@ class Memtable {
   // direction.
   Status visit_merged(const KeyRange& range, Direction direction, const Source& older,
                       const Visitor& visitor) const;
-  // The batch refers to this memtable's memory.
-  EngineBatch to_engine_batch(const WriteHints& hints = {}) const;
+  // The batch refers to this memtable's memory. A compressed value of a run stays so unless it
+  // exceeds `max_compressed_value_bytes`.
+  EngineBatch to_engine_batch(const WriteHints& hints = {},
+                              std::size_t max_compressed_value_bytes = 0) const;
   // Empties the memtable, which takes milliseconds if no copy remains. For a background thread.
   void free_content(const WriteHints& hints);
 
@@ -101,7 +103,7 @@ class Memtable {
                           const Visitor& visitor) const;
   // Visits the entries of the runs that no removed range covers, removals too. `visitor` must
   // return true.
-  void visit_runs(const Visitor& visitor) const;
+  void visit_runs(RunStack::EntryVisitor visitor) const;
   bool is_in_removed_range(std::string_view key) const;
   // Returns the parts of `range` outside the removed ranges, in ascending order.
   std::vector<KeyRange> subtract_removed_ranges(const KeyRange& range) const;

@@ -41,12 +41,12 @@ class RunCursor {
 
   // Visits the entries that come before `limit`, or all if it is nullopt. Returns false if the
   // visitor ended the iteration.
-  bool visit_until(std::optional<std::string_view> limit, const Visitor& visitor) {
+  bool visit_until(std::optional<std::string_view> limit, RunStack::EntryVisitor visitor) {
     for (; !is_exhausted(); advance()) {
-      const auto [key, value] = get_entry();
-      if (limit && (is_ascending_ ? key >= *limit : key <= *limit)) break;
-      const bool is_visited = visits_removals_ || !value.empty();
-      if (!(is_visited ? visitor(key, value) : TombstoneLimit::count_skipped_keys())) return false;
+      const SortedRun::Entry entry = get_entry();
+      if (limit && (is_ascending_ ? entry.key >= *limit : entry.key <= *limit)) break;
+      const bool is_visited = visits_removals_ || !entry.is_removal();
+      if (!(is_visited ? visitor(entry) : TombstoneLimit::count_skipped_keys())) return false;
     }
     return true;
   }
@@ -112,32 +112,38 @@ std::optional<SortedRun::Entry> RunStack::find(std::string_view key) const {
 
 Status RunStack::visit_merged(const KeyRange& range, Direction direction, const Source& older,
                               const Visitor& visitor) const {
-  return visit_levels(levels_, range, direction, older, visitor, false);
+  std::string buffer;
+  const auto visit_value = [&](const SortedRun::Entry& entry) {
+    return visitor(entry.key, entry.compression.decode_value(entry.value, buffer));
+  };
+  return visit_levels(levels_, range, direction, older, visit_value, false);
 }
 
-void RunStack::visit_entries(const KeyRange& range, const Visitor& visitor) const {
+void RunStack::visit_entries(const KeyRange& range, EntryVisitor visitor) const {
   const Source visit_nothing = [](const KeyRange&, const Visitor&) { return Status(); };
   CHECK(visit_levels(levels_, range, Direction::ascending, visit_nothing, visitor, true).ok());
 }
 
 Status RunStack::visit_levels(std::span<const Level> levels, const KeyRange& range,
-                              Direction direction, const Source& older, const Visitor& visitor,
+                              Direction direction, const Source& older, EntryVisitor visitor,
                               bool visits_removals) {
-  if (levels.empty()) return older(range, visitor);
+  if (levels.empty()) {
+    return older(
+        range, [&](std::string_view key, std::string_view value) { return visitor({key, value}); });
+  }
   RunCursor cursor(levels.back(), range, direction, visits_removals);
   levels = levels.first(levels.size() - 1);
   if (cursor.is_exhausted()) {
     return visit_levels(levels, range, direction, older, visitor, visits_removals);
   }
   bool is_continuing = true;
-  const auto merge_entry = [&](std::string_view key, std::string_view value) {
-    is_continuing = cursor.visit_until(key, visitor);
-    const bool is_overridden = !cursor.is_exhausted() && cursor.get_entry().key == key;
-    if (is_continuing && !is_overridden) is_continuing = visitor(key, value);
+  const auto merge_entry = [&](const SortedRun::Entry& entry) {
+    is_continuing = cursor.visit_until(entry.key, visitor);
+    const bool is_overridden = !cursor.is_exhausted() && cursor.get_entry().key == entry.key;
+    if (is_continuing && !is_overridden) is_continuing = visitor(entry);
     return is_continuing;
   };
-  RETURN_IF_ERROR(
-      visit_levels(levels, range, direction, older, std::cref(merge_entry), visits_removals));
+  RETURN_IF_ERROR(visit_levels(levels, range, direction, older, merge_entry, visits_removals));
   if (is_continuing) cursor.visit_until(std::nullopt, visitor);
   return {};
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <functional>
 #include <memory>
 #include <optional>
@@ -17,6 +19,8 @@ class RunStack {
  public:
   // Iterates over a range of the data beneath the runs.
   using Source = std::function<Status(const KeyRange&, const Visitor&)>;
+  // Returns false to end the iteration.
+  using EntryVisitor = absl::FunctionRef<bool(const SortedRun::Entry& entry)>;
 
   // Every read within the range of the runs searches each level.
   static constexpr std::size_t max_level_count = 16;
@@ -26,10 +30,11 @@ class RunStack {
   bool add_run(std::shared_ptr<const SortedRun> run);
 
   std::optional<SortedRun::Entry> find(std::string_view key) const;
-  // Visits the latest entry of each key in `range`, in ascending order, removals too.
-  void visit_entries(const KeyRange& range, const Visitor& visitor) const;
+  // Visits the latest entry of each key in `range`, in ascending order, removals too. The entries
+  // stay valid while the stack lives.
+  void visit_entries(const KeyRange& range, EntryVisitor visitor) const;
   // Visits `range` of the result of applying the runs to `older`, which iterates in the same
-  // direction. The keys and values of a run stay valid while the stack lives.
+  // direction.
   Status visit_merged(const KeyRange& range, Direction direction, const Source& older,
                       const Visitor& visitor) const;
 
@@ -38,7 +43,7 @@ class RunStack {
   using Level = std::vector<std::shared_ptr<const SortedRun>>;
 
   static Status visit_levels(std::span<const Level> levels, const KeyRange& range,
-                             Direction direction, const Source& older, const Visitor& visitor,
+                             Direction direction, const Source& older, EntryVisitor visitor,
                              bool visits_removals);
 
   // A level overrides those before it.

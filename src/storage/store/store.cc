@@ -521,7 +521,8 @@ Result<Store::WrittenMemtable> Store::write_memtable(const std::shared_ptr<Value
                                                      const WriteBack& write_back) {
   WriteProgress& progress = *write_back.progress;
   progress.is_computing = true;
-  EngineBatch batch = memtable.to_engine_batch(write_back.hints);
+  EngineBatch batch = memtable.to_engine_batch(
+      write_back.hints, write_back.enables_value_files ? write_back.chunk_bytes : 0);
   batch.hints.step_count = &progress.step_count;
   if (write_back.enables_value_files) engine->enable_files();
   const std::string metadata = encode_metadata(write_back.position, engine->has_enabled_files());

@@ -158,6 +158,7 @@ class Store {
   Task<Result<Pin>> pin_keys(std::vector<std::string> keys);
 
   std::uint64_t get_cache_bytes() const { return options_.cache_bytes; }
+  std::uint64_t get_min_file_value_bytes() const { return options_.min_file_value_bytes; }
 
   Snapshot get_snapshot() const;
   // False after an install.

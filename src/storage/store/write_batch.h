@@ -40,9 +40,9 @@ class WriteBatch {
   void remove_range(KeyRange range) { mutations_.emplace_back(std::move(range)); }
 
   // Puts every entry of a SortedRun with CachePolicy::bypass, at a fraction of the time and memory.
-  // Requires SortedRun::is_well_formed(*bytes).
-  void put_run(Value bytes) {
-    mutations_.emplace_back(std::make_shared<const SortedRun>(std::move(bytes)));
+  // Requires SortedRun::is_well_formed(*bytes, format).
+  void put_run(Value bytes, SortedRun::Format format = SortedRun::Format::plain) {
+    mutations_.emplace_back(std::make_shared<const SortedRun>(std::move(bytes), format));
   }
 
   // For a member that serves few reads: CachePolicy::keep then adds only some keys to the cache.

@@ -77,6 +77,21 @@ class ModelChecker {
     return make_value(std::move(bytes));
   }
 
+  // As draw_run, with one of three dictionaries. Most values compress.
+  Value draw_compressed_run(Model& model) {
+    const std::string dictionary(random_() % 3 * 20, 'd');
+    Model entries;
+    for (std::uint64_t count = 1 + random_() % 12; count > 0; --count) {
+      entries[draw_key()] = std::string(random_() % 150, 'd') + std::to_string(random_());
+    }
+    CompressedRunWriter writer(dictionary, 0);
+    for (const auto& [key, value] : entries) {
+      writer.add_entry(key, value);
+      model[key] = value;
+    }
+    return make_value(writer.take_bytes());
+  }
+
   void apply_random_batch(Store& store) {
     Model model = get_model();
     WriteBatch batch;
@@ -90,6 +105,8 @@ class ModelChecker {
         batch.remove_range(range);
       } else if (choice > 33) {
         batch.put_run(draw_run(model));
+      } else if (choice > 30) {
+        batch.put_run(draw_compressed_run(model), SortedRun::Format::compressed);
       } else if (choice < 8) {
         model.erase(key);
         batch.remove(key);

@@ -22,6 +22,23 @@ bool is_due_for_replacement(const Catalog& catalog, const Dictionary& dictionary
   return byte_count >= catalog.sum_file_bytes() / replacement_divisor;
 }
 
+// A merged file may have come with the dictionary of another collection than the one being written.
+std::shared_ptr<const Dictionary> find_current_dictionary(const Catalog& catalog) {
+  std::shared_ptr<const Dictionary> newest;
+  for (const auto& file : catalog.files | std::views::values) {
+    const std::shared_ptr<const Dictionary>& dictionary = file->dictionary;
+    if (file->tier == FileTier::merged || !dictionary) continue;
+    if (!newest || dictionary->number > newest->number) newest = dictionary;
+  }
+  return newest ? newest : catalog.find_newest_dictionary();
+}
+
+std::size_t sum_sizes(std::span<const std::string_view> values) {
+  std::size_t byte_count = 0;
+  for (const std::string_view value : values) byte_count += value.size();
+  return byte_count;
+}
+
 struct Sample {
   std::string dictionary;
   // Values that the dictionary does not contain.
@@ -57,23 +74,37 @@ std::size_t measure_compressed_bytes(std::string_view dictionary,
 
 }  // namespace
 
+std::string sample_dictionary(std::span<const std::string_view> values,
+                              std::size_t dictionary_bytes) {
+  if (dictionary_bytes < min_sampled_value_count || values.empty()) return {};
+  auto [bytes, test_values] = sample_values(values, sum_sizes(values), dictionary_bytes);
+  const bool is_useful = double(measure_compressed_bytes(bytes, test_values)) <
+                         max_size_ratio * double(measure_compressed_bytes("", test_values));
+  return is_useful ? std::move(bytes) : std::string();
+}
+
+std::shared_ptr<const Dictionary> intern_dictionary(ValueDirectory& directory,
+                                                    const Catalog& catalog,
+                                                    std::string_view bytes) {
+  if (bytes.empty()) return nullptr;
+  for (const auto& file : catalog.files | std::views::values | std::views::reverse) {
+    if (file->dictionary && file->dictionary->bytes == bytes) return file->dictionary;
+  }
+  return std::make_shared<Dictionary>(directory.allocate_id().number, std::string(bytes));
+}
+
 std::shared_ptr<const Dictionary> choose_dictionary(ValueDirectory& directory,
                                                     const Catalog& catalog,
                                                     std::span<const std::string_view> values) {
-  std::shared_ptr<const Dictionary> newest = catalog.find_newest_dictionary();
+  std::shared_ptr<const Dictionary> current = find_current_dictionary(catalog);
   const std::size_t dictionary_bytes = directory.get_options().get_dictionary_bytes();
-  std::size_t value_bytes = 0;
-  for (const std::string_view value : values) value_bytes += value.size();
   if (dictionary_bytes < min_sampled_value_count ||
-      value_bytes < min_input_ratio * dictionary_bytes ||
-      (newest && !is_due_for_replacement(catalog, *newest))) {
-    return newest;
+      sum_sizes(values) < min_input_ratio * dictionary_bytes ||
+      (current && !is_due_for_replacement(catalog, *current))) {
+    return current;
   }
-  auto [bytes, test_values] = sample_values(values, value_bytes, dictionary_bytes);
-  if (double(measure_compressed_bytes(bytes, test_values)) >=
-      max_size_ratio * double(measure_compressed_bytes("", test_values))) {
-    return nullptr;
-  }
+  std::string bytes = sample_dictionary(values, dictionary_bytes);
+  if (bytes.empty()) return nullptr;
   return std::make_shared<Dictionary>(directory.allocate_id().number, std::move(bytes));
 }
 

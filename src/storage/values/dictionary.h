@@ -8,6 +8,14 @@
 
 namespace waybill::storage {
 
+// Returns a sample of `values` of up to `dictionary_bytes`, or nothing if it would save little.
+std::string sample_dictionary(std::span<const std::string_view> values,
+                              std::size_t dictionary_bytes);
+
+// Returns the dictionary of `catalog` that has `bytes`, or else a new one. Null for no bytes.
+std::shared_ptr<const Dictionary> intern_dictionary(ValueDirectory& directory,
+                                                    const Catalog& catalog, std::string_view bytes);
+
 // Returns the dictionary with which to write `values`, or null: the newest of `catalog`, or a new
 // one from a sample of `values`.
 //

@@ -12,6 +12,12 @@ std::uint64_t compute_record_checksum(std::string_view record, const RecordAddre
   return compute_checksum(record.substr(checksum_bytes), seed);
 }
 
+void store_header(std::span<char> record, const RecordAddress& address, std::uint32_t value_bytes) {
+  store_little_endian(&record[checksum_bytes], value_bytes);
+  store_little_endian(record.data(),
+                      compute_record_checksum({record.data(), record.size()}, address));
+}
+
 Error make_record_error(const RecordAddress& address, std::string_view problem) {
   return make_error(ErrorCode::corruption, "the record at offset {} of {} is damaged: {}",
                     address.offset, address.file.format_name(), problem);
@@ -49,9 +55,14 @@ void append_record(std::string& target, const RecordAddress& address, std::strin
   std::size_t payload_bytes = encoder.compress_value(value, payload);
   if (payload_bytes >= value.size()) payload_bytes = value.copy(payload, value.size());
   target.resize(start + record_header_bytes + payload_bytes);
-  store_little_endian(&target[start + checksum_bytes], std::uint32_t(value.size()));
-  store_little_endian(&target[start],
-                      compute_record_checksum(std::string_view(target).substr(start), address));
+  store_header(std::span(target).subspan(start), address, std::uint32_t(value.size()));
+}
+
+void append_compressed_record(std::string& target, const RecordAddress& address,
+                              std::string_view block, std::uint32_t value_bytes) {
+  const std::size_t start = target.size();
+  target.append(record_header_bytes, '\0').append(block);
+  store_header(std::span(target).subspan(start), address, value_bytes);
 }
 
 Status verify_record(std::string_view record, const RecordAddress& address) {

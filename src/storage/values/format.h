@@ -69,6 +69,9 @@ inline constexpr std::size_t file_footer_bytes = 4;
 
 void append_record(std::string& target, const RecordAddress& address, std::string_view value,
                    Lz4Encoder& encoder);
+// `block` is the value, or its shorter LZ4 block.
+void append_compressed_record(std::string& target, const RecordAddress& address,
+                              std::string_view block, std::uint32_t value_bytes);
 // These two fail with ErrorCode::corruption.
 Status verify_record(std::string_view record, const RecordAddress& address);
 Status decode_record(std::string_view record, const RecordAddress& address,

@@ -1,6 +1,10 @@
 #include "storage/values/value_file_engine.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
+#include <deque>
+#include <map>
 #include <ranges>
 
 #include "base/split_mix.h"
@@ -20,6 +24,46 @@ constexpr std::size_t max_verified_file_count = 256;
 
 std::string_view to_view(const ValuePointer::Bytes& bytes) { return {bytes.data(), bytes.size()}; }
 
+// The writers of one batch: one that compresses values, and one for each dictionary of the values
+// that are compressed already.
+class Writers {
+ public:
+  Writers(ValueDirectory& directory, const Catalog& catalog, std::size_t write_bytes)
+      : directory_(directory), catalog_(catalog), write_bytes_(write_bytes) {}
+
+  // Call it first, if any value is not compressed.
+  void add_plain_writer(std::shared_ptr<const Dictionary> dictionary, bool is_direct) {
+    writers_.emplace_back(directory_, ValueFileWriter::Options{std::move(dictionary), FileTier::hot,
+                                                               is_direct, write_bytes_});
+  }
+
+  ValueFileWriter& select_writer(const Compression& compression) {
+    if (!compression.is_compressed()) return writers_.front();
+    ValueFileWriter*& of_run = writers_by_run_[compression.dictionary];
+    if (of_run != nullptr) return *of_run;
+    ValueFileWriter*& writer = writers_by_dictionary_[*compression.dictionary];
+    if (writer == nullptr) {
+      // Runs hold adjacent keys that no request has read here.
+      writer = &writers_.emplace_back(
+          directory_,
+          ValueFileWriter::Options{intern_dictionary(directory_, catalog_, *compression.dictionary),
+                                   FileTier::merged, /*is_direct=*/true, write_bytes_});
+    }
+    return *(of_run = writer);
+  }
+
+  std::deque<ValueFileWriter>& get_writers() { return writers_; }
+
+ private:
+  ValueDirectory& directory_;
+  const Catalog& catalog_;
+  std::size_t write_bytes_;
+  std::deque<ValueFileWriter> writers_;
+  std::map<std::string_view, ValueFileWriter*> writers_by_dictionary_;
+  // By the address of a run's dictionary, which saves comparing its bytes for each value.
+  absl::flat_hash_map<const std::string_view*, ValueFileWriter*> writers_by_run_;
+};
+
 }  // namespace
 
 // What one write adds to its batch. It outlasts a failure of the key engine, which may have
@@ -35,18 +79,21 @@ class ValueFileEngine::Commit {
   Status write_values(const EngineBatch& batch, bool is_direct) {
     std::vector<std::string_view> values;
     for (const EngineBatch::Entry& entry : batch.entries) {
-      if (is_separated(entry)) values.push_back(*entry.value);
+      if (is_separated(entry) && !entry.compression.is_compressed()) values.push_back(*entry.value);
     }
-    if (values.empty()) return {};
     WritePacer pacer(batch, directory_.get_options().may_sleep);
-    ValueFileWriter writer(
-        directory_,
-        {.dictionary = choose_dictionary(directory_, catalog_, values),
-         .is_direct = is_direct,
-         .write_bytes = pacer.is_paced() ? WritePacer::paced_write_bytes : value_burst_bytes});
-    Status written = write_entries(batch, writer, pacer);
-    if (!written.ok()) writer.remove_files();
-    add_files(writer.get_files());
+    Writers writers(directory_, catalog_,
+                    pacer.is_paced() ? WritePacer::paced_write_bytes : value_burst_bytes);
+    if (!values.empty())
+      writers.add_plain_writer(choose_dictionary(directory_, catalog_, values), is_direct);
+    Status written = write_entries(batch, writers, pacer);
+    for (ValueFileWriter& writer : writers.get_writers()) {
+      if (written.ok()) written = writer.finish_file();
+    }
+    for (ValueFileWriter& writer : writers.get_writers()) {
+      if (!written.ok()) writer.remove_files();
+      add_files(writer.get_files());
+    }
     return written;
   }
 
@@ -77,7 +124,7 @@ class ValueFileEngine::Commit {
     std::size_t pointer_count = 0;
     for (const EngineBatch::Entry& entry : batch.entries) {
       add_moves_before(entry.key);
-      entries.push_back(entry);
+      entries.push_back({entry.key, entry.value});
       if (is_separated(entry)) entries.back().value = to_view(pointers_.at(pointer_count++));
     }
     CHECK(pointer_count == pointers_.size(), "a repeated batch has {} large values, expected {}",
@@ -104,18 +151,24 @@ class ValueFileEngine::Commit {
 
  private:
   bool is_separated(const EngineBatch::Entry& entry) const {
+    if (entry.compression.is_compressed()) {
+      CHECK(catalog_.pointer_tag != 0, "a compressed value precedes enable_files");
+      return true;
+    }
     return catalog_.pointer_tag != 0 && entry.value &&
            belongs_in_file(directory_.get_options(), catalog_.pointer_tag, entry.key, *entry.value);
   }
 
-  Status write_entries(const EngineBatch& batch, ValueFileWriter& writer, WritePacer& pacer) {
+  Status write_entries(const EngineBatch& batch, Writers& writers, WritePacer& pacer) {
     for (const EngineBatch::Entry& entry : batch.entries) {
       if (!is_separated(entry)) continue;
-      ASSIGN_OR_RETURN(const ValuePointer pointer, writer.add_value(entry.key, *entry.value));
+      ValueFileWriter& writer = writers.select_writer(entry.compression);
+      ASSIGN_OR_RETURN(const ValuePointer pointer,
+                       writer.add_value(entry.key, *entry.value, entry.compression));
       pointers_.push_back(pointer.encode(catalog_.pointer_tag));
       pacer.count_entry(entry);
     }
-    return writer.finish_file();
+    return {};
   }
 
   void add_files(const std::vector<WrittenFile>& files) {

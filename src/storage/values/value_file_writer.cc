@@ -39,12 +39,19 @@ ValueFileWriter::ValueFileWriter(ValueDirectory& directory, Options options)
       options_(std::move(options)),
       encoder_(options_.dictionary ? std::string_view(options_.dictionary->bytes) : "") {}
 
-Result<ValuePointer> ValueFileWriter::add_value(std::string_view key, std::string_view value) {
+Result<ValuePointer> ValueFileWriter::add_value(std::string_view key, std::string_view value,
+                                                const Compression& compression) {
   if (!file_) RETURN_IF_ERROR(start_file());
   ValuePointer pointer{.file_number = ids_.back().number,
                        .offset = get_offset(),
                        .value_bytes = std::uint32_t(value.size())};
-  append_record(buffer_, {ids_.back(), pointer.offset, key}, value, encoder_);
+  const RecordAddress address{ids_.back(), pointer.offset, key};
+  if (compression.is_compressed()) {
+    pointer.value_bytes = compression.value_bytes;
+    append_compressed_record(buffer_, address, value, pointer.value_bytes);
+  } else {
+    append_record(buffer_, address, value, encoder_);
+  }
   pointer.size = get_offset() - pointer.offset;
   append_sized_key(index_, {key, pointer.size});
   const ValueFileOptions& limits = directory_.get_options();

@@ -31,8 +31,9 @@ class ValueFileWriter {
 
   ValueFileWriter(ValueDirectory& directory, Options options);
 
-  // Keys must ascend.
-  Result<ValuePointer> add_value(std::string_view key, std::string_view value);
+  // Keys must ascend. A compressed value must have this writer's dictionary.
+  Result<ValuePointer> add_value(std::string_view key, std::string_view value,
+                                 const Compression& compression = {});
   Status finish_file();
   // The finished files.
   const std::vector<WrittenFile>& get_files() const { return files_; }
