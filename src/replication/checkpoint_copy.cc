@@ -102,6 +102,7 @@ CheckpointCopy::CheckpointCopy(Runtime& runtime, const Options& options, rpc::Cl
       checkpoint_id_(runtime.generate_random()),
       progress_time_(runtime.get_monotonic_time()),
       update_time_(progress_time_),
+      chunk_ended_(runtime),
       transferred_bytes_(
           runtime.get_metrics().get_counter("waybill_rebuild_transferred_bytes_total",
                                             "Checkpoint bytes received from other members")),
@@ -164,16 +165,17 @@ Task<Result<LogPosition>> CheckpointCopy::request_checkpoint(const std::string& 
   co_return LogPosition{manifest_.index(), Term{manifest_.term()}, HybridTime{manifest_.time()}};
 }
 
-Task<Status> CheckpointCopy::copy_files() {
+Task<Status> CheckpointCopy::copy_files(FileVerifier verify_file) {
   CO_RETURN_IF_ERROR(co_await run_in_background(runtime_, ThreadPool::bulk,
                                                 [destination = destination_, manifest = manifest_] {
                                                   return destination->prepare_directory(manifest);
                                                 }));
   std::vector<Task<Status>> workers;
-  for (std::uint64_t bytes = 0; bytes < std::min(window_bytes, total_bytes_);
+  for (std::uint64_t bytes = 0; bytes < std::min(window_bytes, total_bytes_ + 1);
        bytes += options_.rebuild_chunk_bytes) {
     workers.push_back(run_worker());
   }
+  workers.push_back(verify_files(verify_file));
   const std::vector<Status> results = co_await when_all(runtime_, std::move(workers));
   for (const Status& result : results) CO_RETURN_IF_ERROR(result);
   needs_files_ = false;
@@ -211,12 +213,28 @@ Task<Result<CheckpointUpdateReply>> CheckpointCopy::send_update(bool was_damaged
   request.set_checkpoint_id(checkpoint_id_);
   request.set_needs_files(needs_files_);
   request.set_was_damaged(was_damaged);
-  request.set_copied_file_count(pending_file_indexes_.empty() ? next_file_index_
-                                                              : *pending_file_indexes_.begin());
+  request.set_copied_file_count(count_copied_files());
   const std::optional<LogIndex> staged_index = get_staged_index_();
   if (staged_index && !is_released_) request.set_staged_index(*staged_index);
   const MonotonicTime deadline = runtime_.get_deadline_after(get_update_interval(options_));
   co_return co_await client_.call(update_checkpoint_method, source_, request, deadline);
+}
+
+int CheckpointCopy::count_copied_files() const {
+  return pending_file_indexes_.empty() ? next_file_index_ : *pending_file_indexes_.begin();
+}
+
+// A file may refer to a later one, so a failure counts only once all have been copied.
+Task<Status> CheckpointCopy::verify_files(const FileVerifier& verify_file) {
+  std::vector<std::string> failed_names;
+  for (int index = 0; index < manifest_.files_size(); ++index) {
+    while (!has_failed_ && count_copied_files() <= index) co_await chunk_ended_.wait();
+    if (has_failed_) co_return Status();
+    const std::string& name = manifest_.files(index).name();
+    if (!(co_await verify_file(name)).ok()) failed_names.push_back(name);
+  }
+  for (const std::string& name : failed_names) CO_RETURN_IF_ERROR(co_await verify_file(name));
+  co_return Status();
 }
 
 Task<Status> CheckpointCopy::run_worker() {
@@ -225,6 +243,7 @@ Task<Status> CheckpointCopy::run_worker() {
     if (next_offset_ == file_size) {
       ++next_file_index_;
       next_offset_ = 0;
+      chunk_ended_.notify_all();
       continue;
     }
     ChunkRequest request;
@@ -235,7 +254,9 @@ Task<Status> CheckpointCopy::run_worker() {
     next_offset_ += request.size();
     const auto pending = pending_file_indexes_.insert(next_file_index_);
     Status copied = co_await copy_chunk(std::move(request));
+    chunk_ended_.notify_all();
     if (!copied.ok()) {
+      has_failed_ = true;
       // Stops the other workers.
       next_file_index_ = manifest_.files_size();
       co_return copied;

@@ -25,6 +25,7 @@ class CheckpointCopy {
  public:
   // Returns the index after which the source must keep its log, or nullopt if it need not.
   using StagedIndexSource = std::function<std::optional<LogIndex>()>;
+  using FileVerifier = std::function<Task<Status>(std::string name)>;
 
   CheckpointCopy(Runtime& runtime, const Options& options, rpc::Client& client, rpc::Peer source,
                  std::string directory, storage::IoBudget& budget,
@@ -36,8 +37,9 @@ class CheckpointCopy {
                                                bool accepts_diverged_source = false);
   // See CheckpointManifest.
   bool may_have_diverged() const { return manifest_.may_have_diverged(); }
-  // On success, the directory holds exactly the checkpoint's files, each synced.
-  Task<Status> copy_files();
+  // On success, the directory holds exactly the checkpoint's files, each synced and accepted by
+  // `verify_file`. That runs beside the copy of the later files.
+  Task<Status> copy_files(FileVerifier verify_file);
   // Suspends until the source would keep the entries after the staged index without this copy.
   Task<> wait_until_unpinned();
   // Lets the source delete the checkpoint and trim its log. With `was_damaged`, it also verifies
@@ -54,7 +56,9 @@ class CheckpointCopy {
   bool has_source_failed() const;
   Task<> run_updates();
   Task<Result<CheckpointUpdateReply>> send_update(bool was_damaged = false);
+  int count_copied_files() const;
   Task<Status> run_worker();
+  Task<Status> verify_files(const FileVerifier& verify_file);
   Task<Status> copy_chunk(ChunkRequest request);
   template <typename Request, typename Reply>
   Task<Result<Reply>> call_source(rpc::Method<Request, Reply> method, const Request& request);
@@ -80,6 +84,8 @@ class CheckpointCopy {
   std::uint64_t next_offset_ = 0;
   // The file index of each chunk that a worker has taken and not stored.
   std::multiset<int> pending_file_indexes_;
+  bool has_failed_ = false;
+  Condition chunk_ended_;
   std::uint64_t copied_bytes_ = 0;
   std::uint64_t total_bytes_ = 0;
   Counter& transferred_bytes_;

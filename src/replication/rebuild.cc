@@ -243,8 +243,7 @@ Task<Status> Rebuild::open_staging_log(LogPosition position) {
 }
 
 Task<Status> Rebuild::copy_checkpoint() {
-  CO_RETURN_IF_ERROR(co_await copy_->copy_files());
-  co_return co_await context_.store.verify_staged_files();
+  return copy_->copy_files(std::bind_front(&storage::Store::verify_staged_file, &context_.store));
 }
 
 // Requires a paused applier.

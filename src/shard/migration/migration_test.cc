@@ -36,6 +36,67 @@ TEST_F(MigrationTest, MovesDocumentsAndDeletesDonorsCopy) {
   EXPECT_EQ(shards_[1]->count_keys("d"), 5);
 }
 
+// Each document has 1.5 KB that compress well, and an index entry.
+class CompressedMoveTest : public MigrationTest {
+ protected:
+  static constexpr int document_count = 300;
+  static constexpr std::size_t padding_bytes = 1500;
+
+  void SetUp() override {
+    options_.slice_bytes = 16 * kibibyte;
+    MigrationTest::SetUp();
+    routing::IndexDefinition& index = *metadata_.add_indexes();
+    index.set_id(1);
+    index.set_specification(document::make_document("{'key': {'n': 1}, 'name': 'n_1'}"));
+    create_incarnation(2);
+    const std::string fields = fmt::format("'n': 0, 'p': '{}'", std::string(padding_bytes, 'p'));
+    for (std::int32_t id = 0; id < document_count; ++id)
+      ASSERT_EQ(send_write(0, make_write(make_insert(id, fields)))->count(), 1);
+  }
+};
+
+TEST_F(CompressedMoveTest, LogsFewerBytesThanTheDocumentsAndSurvivesARestart) {
+  move_range(0, {});
+  EXPECT_LT(shards_[1]->get_counter("waybill_log_written_bytes_total"),
+            document_count * padding_bytes);
+  EXPECT_GT(world_.get_probe_count("shard_compressed_run_logged"), 1);
+  ASSERT_EQ(send_write(1, make_write(make_increment(7)))->count(), 1);
+  restart_shard(1);
+  EXPECT_EQ(shards_[1]->count_keys("d"), document_count);
+  EXPECT_EQ(shards_[1]->count_keys("i"), document_count);
+  EXPECT_EQ(*read_counter(1, 7), 1);
+  EXPECT_EQ(*read_counter(1, document_count - 1), 0);
+}
+
+TEST_F(CompressedMoveTest, AChangeDuringTheCopyReplacesTheCopiedIndexEntry) {
+  std::optional<Result<messages::WriteReply>> reply;
+  TaskGroup tasks(runtime_);
+  const auto write_after_first_run = [&]() -> Task<> {
+    while (world_.get_probe_count("shard_compressed_run_logged") == 0)
+      co_await sleep_for(runtime_, 100us);
+    messages::WriteRequest request = make_write(make_increment(0));
+    *request.mutable_header() = make_header();
+    co_await store_write_reply(0, std::move(request), reply);
+  };
+  tasks.spawn(write_after_first_run());
+  move_range(0, {});
+  ASSERT_TRUE(reply && reply->ok());
+  EXPECT_EQ(*read_counter(1, 0), 1);
+  EXPECT_EQ(shards_[1]->count_keys("i"), document_count);
+}
+
+class MoveBeforeFinalizationTest : public CompressedMoveTest {
+ protected:
+  MoveBeforeFinalizationTest() { options_.replication.initial_set.clear_cluster_version(); }
+};
+
+TEST_F(MoveBeforeFinalizationTest, LogsOnlyWhatThePreviousReleaseCanApply) {
+  move_range(0, {});
+  EXPECT_EQ(world_.get_probe_count("shard_compressed_run_logged"), 0);
+  EXPECT_EQ(shards_[1]->count_keys("d"), document_count);
+  EXPECT_EQ(shards_[1]->count_keys("i"), document_count);
+}
+
 TEST_F(MigrationTest, CopyAdvancesByManyChunksForEachBatchOfConcurrentScan) {
   options_.migration_window_bytes = 32 * options_.migration_chunk_bytes;
   // The copy suspends after each chunk.

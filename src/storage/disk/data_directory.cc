@@ -170,10 +170,13 @@ Result<Checkpoint> DataDirectory::create_checkpoint(Engine& engine) {
   return checkpoint;
 }
 
-Status DataDirectory::verify_file(const std::string& directory, const std::string& name) const {
+Status DataDirectory::verify_file(const std::string& directory, const std::string& name,
+                                  bool is_paced) const {
+  EngineResources resources = resources_;
+  if (!is_paced) resources.limiter = std::make_shared<RateLimiter>();
   const std::optional<ValueFileId> id = ValueFileId::parse_name(name);
-  if (!id) return engine_factory_.verify_file(directory, name, resources_);
-  return verify_value_file({file_system_, directory, resources_, value_file_options_}, *id);
+  if (!id) return engine_factory_.verify_file(directory, name, resources);
+  return verify_value_file({file_system_, directory, resources, value_file_options_}, *id);
 }
 
 Status DataDirectory::open_staged_checkpoint(const AppliedPosition& position) {

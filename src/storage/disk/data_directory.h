@@ -78,7 +78,7 @@ class DataDirectory {
   std::string get_engine_path(std::uint64_t generation) const;
   const std::string& get_path() const { return path_; }
   // Reads a file of an engine or of a checkpoint, and verifies its checksums. Thread-safe.
-  Status verify_file(const std::string& directory, const std::string& name) const;
+  Status verify_file(const std::string& directory, const std::string& name, bool is_paced) const;
   // Moves the staged checkpoint to installing/ and checks that it opens at `position`.
   Status open_staged_checkpoint(const AppliedPosition& position);
   // Makes the verified checkpoint the current generation. After a failure, either may be current.

@@ -49,10 +49,11 @@ Task<> Scrubber::wait_for_requested_pass() {
   while (is_pass_requested() && !damage_) co_await damage_changed_.wait();
 }
 
-Task<Status> Scrubber::verify_file(std::string directory, std::string name) {
-  co_return co_await run_in_background(
-      runtime_, ThreadPool::maintenance,
-      [owner = directory_, directory, name] { return owner->verify_file(directory, name); });
+Task<Status> Scrubber::verify_file(std::string directory, std::string name, bool is_paced) {
+  co_return co_await run_in_background(runtime_, ThreadPool::maintenance,
+                                       [owner = directory_, directory, name, is_paced] {
+                                         return owner->verify_file(directory, name, is_paced);
+                                       });
 }
 
 Task<> Scrubber::run_passes() {

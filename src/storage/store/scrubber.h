@@ -34,7 +34,7 @@ class Scrubber {
   // Suspends until that pass has ended, or there is damage.
   Task<> wait_for_requested_pass();
 
-  Task<Status> verify_file(std::string directory, std::string name);
+  Task<Status> verify_file(std::string directory, std::string name, bool is_paced = true);
 
  private:
   Task<> run_passes();

@@ -198,6 +198,10 @@ class Store {
   Task<Status> remove_staged_files();
   // Verifies every block in the staging directory.
   Task<Status> verify_staged_files();
+  // The same for one file, at full speed, for a caller that follows a paced copy.
+  Task<Status> verify_staged_file(std::string name) {
+    return scrubber_.verify_file(get_staging_directory(), std::move(name), /*is_paced=*/false);
+  }
   // Atomically and durably replaces the whole state with the checkpoint of `position` in the
   // staging directory, which must hold exactly its files, each synced and verified. The directory
   // is gone after success. Reads see the old state until the task completes. Do not call apply()

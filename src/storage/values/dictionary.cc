@@ -26,7 +26,7 @@ bool is_due_for_replacement(const Catalog& catalog, const Dictionary& dictionary
 std::shared_ptr<const Dictionary> find_current_dictionary(const Catalog& catalog) {
   std::shared_ptr<const Dictionary> newest;
   for (const auto& file : catalog.files | std::views::values) {
-    const std::shared_ptr<const Dictionary>& dictionary = file->dictionary;
+    const std::shared_ptr<const Dictionary>& dictionary = file->get_dictionary();
     if (file->tier == FileTier::merged || !dictionary) continue;
     if (!newest || dictionary->number > newest->number) newest = dictionary;
   }
@@ -88,7 +88,8 @@ std::shared_ptr<const Dictionary> intern_dictionary(ValueDirectory& directory,
                                                     std::string_view bytes) {
   if (bytes.empty()) return nullptr;
   for (const auto& file : catalog.files | std::views::values | std::views::reverse) {
-    if (file->dictionary && file->dictionary->bytes == bytes) return file->dictionary;
+    const std::shared_ptr<const Dictionary>& dictionary = file->get_dictionary();
+    if (dictionary && dictionary->bytes == bytes) return dictionary;
   }
   return std::make_shared<Dictionary>(directory.allocate_id().number, std::string(bytes));
 }

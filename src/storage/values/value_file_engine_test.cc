@@ -77,6 +77,22 @@ struct Change {
   std::map<std::string, std::optional<std::string>> entries;
 };
 
+// Compresses two of three values, with two dictionaries.
+void compress_values(EngineBatch& batch) {
+  static constexpr std::array<std::string_view, 2> dictionaries{"", "field0=1;field9=2;field18="};
+  for (std::size_t index = 0; index < batch.entries.size(); ++index) {
+    auto& [key, value, compression] = batch.entries[index];
+    if (!value || index % 3 == dictionaries.size()) continue;
+    const std::string_view& dictionary = dictionaries.at(index % 3);
+    std::string& block =
+        batch.buffers.emplace_back(Lz4Encoder::bound_compressed_bytes(value->size()), '\0');
+    block.resize(Lz4Encoder(dictionary).compress_value(*value, block.data()));
+    if (block.size() >= value->size()) continue;
+    compression = {&dictionary, std::uint32_t(value->size())};
+    value = block;
+  }
+}
+
 // A host with one engine, and the content that the engine should have.
 class EngineHost {
  public:
@@ -150,7 +166,9 @@ class EngineHost {
 
   Status write_change(const Change& change) {
     attempted_model = change.apply_to(model);
-    RETURN_IF_ERROR(engine->write(change.to_batch()));
+    EngineBatch batch = change.to_batch();
+    if (compresses_values && engine->has_enabled_files()) compress_values(batch);
+    RETURN_IF_ERROR(engine->write(batch));
     model = attempted_model;
     return {};
   }
@@ -205,6 +223,7 @@ class EngineHost {
 
  public:
   ValueFileOptions options{.min_value_bytes = 50, .max_file_bytes = 2 * kibibyte};
+  bool compresses_values = false;
   WriteFault write_fault = WriteFault::none;
   std::unique_ptr<ValueFileEngine> engine;
   Model model;
@@ -227,10 +246,11 @@ Status run_script(EngineHost& host) {
 
 TEST(ValueFileEngineTest, APowerLossAtAnyCallLeavesTheOldOrTheNewState) {
   std::uint64_t collected_file_count = 0;
-  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
     for (int crash_point = 1; !HasFailure(); ++crash_point) {
       SCOPED_TRACE(fmt::format("seed={} crash_point={}", seed, crash_point));
       EngineHost host(seed);
+      host.compresses_values = seed > 4;
       host.get_disk().get_faults().operations_until_crash = crash_point;
       std::ignore = run_script(host);
       if (host.get_disk().get_faults().operations_until_crash > 0) {
@@ -253,9 +273,10 @@ TEST(ValueFileEngineTest, APowerLossAtAnyCallLeavesTheOldOrTheNewState) {
 }
 
 TEST(ValueFileEngineTest, SnapshotsMatchTheModelWhileWritesInterleaveWithCollections) {
-  for (std::uint64_t seed = 1; seed <= 20 && !HasFailure(); ++seed) {
+  for (std::uint64_t seed = 1; seed <= 30 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     EngineHost host(seed);
+    host.compresses_values = seed > 20;
     std::vector<std::pair<std::unique_ptr<EngineSnapshot>, Model>> snapshots(3);
     for (int round = 0; round < 150; ++round) {
       if (round == 5) host.engine->enable_files();
@@ -511,6 +532,28 @@ TEST(ValueFileEngineTest, OnlyValuesThatResembleOneAnotherGetADictionary) {
     EXPECT_EQ(catalog.find_newest_dictionary() == nullptr, is_random);
     EXPECT_EQ(catalog.sum_file_bytes() < key_count * large_value_bytes / 2, !is_random);
   }
+}
+
+TEST(ValueFileEngineTest, CompressedValuesOfManyWritesShareTheirDictionary) {
+  EngineHost host;
+  host.compresses_values = true;
+  host.engine->enable_files();
+  const auto count_dictionaries = [&] {
+    int count = 0;
+    const Visitor visitor = [&](auto /*key*/, auto /*value*/) { return ++count > 0; };
+    EXPECT_TRUE(host.open_key_engine()
+                    ->create_snapshot()
+                    ->visit_range(make_prefix_range("\xFF\xFFvd"), Direction::ascending,
+                                  ReadMode::blocking, visitor)
+                    .ok());
+    return count;
+  };
+  ASSERT_TRUE(host.write_change(host.make_large_puts(20)).ok());
+  ASSERT_EQ(count_dictionaries(), 1);
+  ASSERT_TRUE(host.open_engine().ok());
+  ASSERT_TRUE(host.write_change(host.make_large_puts(21)).ok());
+  EXPECT_EQ(count_dictionaries(), 1);
+  EXPECT_EQ(host.read_model(), host.model);
 }
 
 TEST(ValueFileEngineTest, OldFilesAreMergedOnceUnlessTheyAreInKeyOrder) {
