@@ -2,7 +2,8 @@
 // Measures the speed of range moves and of a rebuild of cold data, beside the checked main job.
 //
 // A collection that no request touches starts on one of two shards. All its ranges move to the other
-// shard, one follower of which then starts on an empty disk. Every document is read at the end.
+// shard, one follower of which then starts on an empty disk. Then that shard is drained. Every
+// document is read at the end.
 import { rm } from 'node:fs/promises';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { parseArgs } from 'node:util';
@@ -30,7 +31,7 @@ const options = parseArgs({
     rate: { type: 'string', default: '25000' },
     // The number of secondary indexes of the cold collection, up to 2.
     indexes: { type: 'string', default: '0' },
-    cases: { type: 'string', default: 'idle,move,rebuild' },
+    cases: { type: 'string', default: 'idle,move,rebuild,drain' },
     rounds: { type: 'string', default: '3' },
   },
 }).values;
@@ -46,7 +47,7 @@ const coldData = {
   duration: 0,
 };
 const idleMs = 5000;
-const rebuildTimeoutMs = 3_600_000;
+const transferTimeoutMs = 3_600_000;
 
 /** @typedef {import('../tests/harness/cluster.js').Cluster} Cluster */
 /** @typedef {Record<string, number>} Figures */
@@ -108,6 +109,21 @@ async function moveColdRanges(cluster) {
 }
 
 /**
+ * Lets the balancer move the cold ranges, and the main job's on the same shard.
+ * @param {Cluster} cluster
+ * @returns {Promise<Figures>}
+ */
+async function drainColdShard(cluster) {
+  const client = await cluster.connect();
+  const [{ shard }] = await listRanges(client, coldNamespace);
+  const isRemoved = async () =>
+    (await client.db('admin').command({ removeShard: shard })).state === 'completed';
+  const startMs = performance.now();
+  await waitUntil(`${shard} is removed`, isRemoved, transferTimeoutMs);
+  return { 'MiB/s': (1000 * coldMebibytes) / (performance.now() - startMs) };
+}
+
+/**
  * Returns the follower that has been stopped and emptied.
  * @param {Cluster} cluster
  */
@@ -131,7 +147,7 @@ async function rebuildFollower(cluster, follower) {
   await cluster.startNode(follower);
   const hasRebuilt = async () =>
     (await cluster.sumMetric([follower], 'waybill_snapshot_rebuilds_total').catch(() => 0)) > 0;
-  await waitUntil(`${follower.name} has rebuilt`, hasRebuilt, rebuildTimeoutMs);
+  await waitUntil(`${follower.name} has rebuilt`, hasRebuilt, transferTimeoutMs);
   await cluster.waitUntilHealthy();
   const seconds = (performance.now() - startMs) / 1000;
   const fileBytes = await cluster.sumMetric([follower], 'waybill_rebuild_transferred_bytes_total');
@@ -167,6 +183,7 @@ for (let round = 0; round < Number(options.rounds); round++) {
         const follower = await emptyFollower(cluster);
         await measureCase('rebuild', () => rebuildFollower(cluster, follower));
       }
+      if (cases.includes('drain')) await measureCase('drain', () => drainColdShard(cluster));
       await getReport(startLoad(cluster, options, { ...coldData, 'skip-load': true }));
     } finally {
       await cluster.destroy();

@@ -94,7 +94,9 @@ The files describe the code at the time of the decision. [bugs/](bugs) has one w
 - [One function decides what a shard lacks](shard_steps.md)
 - [Moving a range through the log](migration.md)
 - [What delays other ranges during a migration](migration_stalls.md)
+- [Moves that compress each document once](fast_moves.md)
 - [The balancer](balancer.md)
+- [Range size follows the data](range_size.md)
 - [The config primary's turns with a large catalog](large_catalog.md)
 - [Revocations that every shard logs](revocation.md)
 - [renameCollection](rename.md)

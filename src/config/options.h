@@ -15,8 +15,11 @@ struct BalancerOptions {
   // Pause between rounds, and after a round that found nothing to do.
   Duration round_interval = 250ms;
   Duration idle_round_interval = 2s;
-  // Larger ranges are split, and one migration moves at most this much.
+  // Larger ranges are split, unless they hold less than 1 / target_range_count of their collection.
   std::uint64_t max_range_bytes = 64 * mebibyte;
+  std::uint64_t target_range_count = 10'000;
+  // One migration moves up to max_range_bytes, or a sixteenth of the donor's data up to this much.
+  std::uint64_t max_move_bytes = gibibyte;
   // A shard is out of balance if it differs from the mean by this fraction and this amount.
   double size_tolerance = 0.05;
   std::uint64_t min_size_difference_bytes = 512 * kibibyte;

@@ -100,7 +100,9 @@ std::vector<Setting> list_balancer_settings(config::BalancerOptions& options) {
   return {
       {"balancer_enabled", &options.is_initially_enabled,
        "Whether the balancer of a new cluster runs; balancerStart and balancerStop change it"},
-      {"max_range_bytes", Bytes{&options.max_range_bytes}, "The balancer splits larger ranges",
+      {"max_range_bytes", Bytes{&options.max_range_bytes},
+       "The balancer splits larger ranges, unless they hold less than a 10,000th of their "
+       "collection",
        kibibyte},
       {"balancer_min_size_difference_bytes", Bytes{&options.min_size_difference_bytes},
        "The balancer ignores smaller differences in data size"},

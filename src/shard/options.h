@@ -108,6 +108,9 @@ struct Options {
   std::uint32_t target_segment_count = 64;
   std::uint64_t min_segment_bytes = 32 * kibibyte;
   std::uint64_t max_segment_bytes = 64 * mebibyte;
+  // A segment may exceed that up to 1 / large_segment_count of that part, because every checkpoint
+  // and every report to the balancer lists all segments.
+  std::uint32_t large_segment_count = 1024;
   // Load is reported for the last complete interval of this length.
   Duration statistics_interval = 2s;
   // How often changed segment sizes are logged, for a successor to start from.

@@ -23,6 +23,19 @@ std::vector<ShardId> list_shards(const Transfer& transfer) {
   return shards;
 }
 
+// Assumes that the ranges of the shards that are not measured have the mean size of the others.
+std::uint64_t estimate_collection_bytes(const routing::RoutingTable& table,
+                                        const std::vector<ShardReport>& reports) {
+  std::uint64_t byte_count = 0;
+  std::size_t range_count = 0;
+  for (const ShardReport& report : reports) {
+    if (!report.is_measured) continue;
+    byte_count += report.statistics->document_bytes();
+    range_count += table.get_range_count(report.shard);
+  }
+  return range_count == 0 ? 0 : byte_count / range_count * table.get_range_count();
+}
+
 // Turns a deferral into a failure.
 Plan refuse_deferral(Plan plan) {
   if (is_deferral(plan)) plan.error().code = ErrorCode::conflicting_operation_in_progress;
@@ -43,7 +56,9 @@ Balancer::Balancer(const Context& context, std::uint64_t& round_count)
 Task<> Balancer::run_rounds() {
   const Catalog& catalog = context_.catalog;
   while (true) {
-    const bool is_busy = transfers_.get_task_count() > 0;
+    // The next move follows as soon as the last one's recipient has measured its range.
+    const bool is_busy =
+        transfers_.get_task_count() > 0 || context_.runtime.get_monotonic_time() < busy_end_time_;
     co_await sleep_for(context_.runtime,
                        is_busy ? options_.round_interval : options_.idle_round_interval);
     const bool has_work = catalog.get_available_shards().size() < catalog.shards.size() ||
@@ -208,6 +223,7 @@ Task<> Balancer::run_transfer(messages::CollectionReference reference, Transfer 
       break;
     }
     WAYBILL_PROBE(context_.runtime, "balancer_range_moved");
+    busy_end_time_ = context_.runtime.get_deadline_after(options_.idle_round_interval);
   }
   for (const ShardId shard : list_shards(transfer)) busy_shards_.erase(shard);
 }
@@ -238,6 +254,7 @@ Task<> Balancer::adjust_boundaries(messages::CollectionReference reference,
                                    RoutingVersion settled_version) {
   const routing::RoutingTable& table =
       context_.catalog.collections.at(reference.name()).get_table();
+  const RangeLimits limits(options_, estimate_collection_bytes(table, reports));
   std::vector<std::string> keys;
   std::vector<document::KeyInterval> merges;
   document::KeyInterval window;
@@ -250,10 +267,10 @@ Task<> Balancer::adjust_boundaries(messages::CollectionReference reference,
         ShardVersion{report.statistics->shard_version()} != table.get_shard_version(report.shard)) {
       continue;
     }
-    std::ranges::move(choose_split_keys(options_, table, *report.statistics),
+    std::ranges::move(choose_split_keys(limits, table, *report.statistics),
                       std::back_inserter(keys));
     if (settled_version == RoutingVersion{} || !report.is_available) continue;
-    std::ranges::move(choose_merges(options_, table, *report.statistics, settled_version, window),
+    std::ranges::move(choose_merges(limits, table, *report.statistics, settled_version, window),
                       std::back_inserter(merges));
   }
   std::ranges::sort(keys);
@@ -265,7 +282,7 @@ Task<> Balancer::adjust_boundaries(messages::CollectionReference reference,
     if (!is_split) co_return;
     WAYBILL_LOG(context_.runtime, info, "balancer_split",
                 "collection={} split_count={} reason=ranges exceed {} bytes", reference.name(),
-                keys.size(), options_.max_range_bytes);
+                keys.size(), limits.split_bytes);
   }
   for (const document::KeyInterval& interval : merges) {
     std::string description;
@@ -276,8 +293,8 @@ Task<> Balancer::adjust_boundaries(messages::CollectionReference reference,
     });
     if (!is_merged) continue;
     WAYBILL_LOG(context_.runtime, info, "balancer_merge",
-                "collection={} {} reason=the ranges are nearly empty", reference.name(),
-                description);
+                "collection={} {} reason=the ranges hold at most {} bytes", reference.name(),
+                description, limits.merge_bytes);
   }
 }
 

@@ -74,6 +74,7 @@ class Balancer {
   std::string first_name_;
   // The donors and recipients of running transfers.
   std::set<ShardId> busy_shards_;
+  MonotonicTime busy_end_time_ = MonotonicTime::min();
   TaskGroup transfers_;
   TaskGroup tasks_;
 };

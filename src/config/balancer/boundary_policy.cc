@@ -5,8 +5,10 @@
 namespace waybill::config {
 namespace {
 
-// A merged range holds at most this fraction of max_range_bytes, far from the next split.
+// A merged range holds at most this fraction of max_range_bytes, or the second fraction of what the
+// limit has grown by. The latter joins the ranges that were split when the collection was smaller.
 constexpr std::uint64_t merged_size_divisor = 64;
+constexpr std::uint64_t merged_growth_divisor = 2;
 
 void add_mergeable_runs(const routing::RoutingTable& table, const document::KeyInterval& sparse,
                         RoutingVersion settled_version,
@@ -28,11 +30,16 @@ void add_mergeable_runs(const routing::RoutingTable& table, const document::KeyI
 
 }  // namespace
 
-std::vector<std::string> choose_split_keys(const BalancerOptions& options,
+RangeLimits::RangeLimits(const BalancerOptions& options, std::uint64_t collection_bytes)
+    : split_bytes(std::max(options.max_range_bytes, collection_bytes / options.target_range_count)),
+      merge_bytes(std::max(options.max_range_bytes / merged_size_divisor,
+                           (split_bytes - options.max_range_bytes) / merged_growth_divisor)) {}
+
+std::vector<std::string> choose_split_keys(const RangeLimits& limits,
                                            const routing::RoutingTable& table,
                                            const messages::CollectionStatistics& statistics) {
   std::vector<std::string> keys;
-  if (statistics.document_bytes() <= options.max_range_bytes) return keys;
+  if (statistics.document_bytes() <= limits.split_bytes) return keys;
   const auto& segments = statistics.segments();
   for (auto first = segments.begin(); first != segments.end();) {
     // A segment counts toward the range in which it begins.
@@ -43,8 +50,8 @@ std::vector<std::string> choose_split_keys(const BalancerOptions& options,
       range_bytes += end->document_bytes();
     }
     std::uint64_t piece_bytes = 0;
-    for (; range_bytes > options.max_range_bytes && first != end; ++first) {
-      if (piece_bytes >= options.max_range_bytes / 2) {
+    for (; range_bytes > limits.split_bytes && first != end; ++first) {
+      if (piece_bytes >= limits.split_bytes / 2) {
         keys.push_back(first->interval().min());
         piece_bytes = 0;
       }
@@ -67,12 +74,12 @@ document::KeyInterval take_merge_window(const routing::RoutingTable& table, std:
   return {std::string(first.min), std::string(last.max)};
 }
 
-std::vector<document::KeyInterval> choose_merges(const BalancerOptions& options,
+std::vector<document::KeyInterval> choose_merges(const RangeLimits& limits,
                                                  const routing::RoutingTable& table,
                                                  const messages::CollectionStatistics& statistics,
                                                  RoutingVersion settled_version,
                                                  const document::KeyInterval& window) {
-  const std::uint64_t max_bytes = options.max_range_bytes / merged_size_divisor;
+  const std::uint64_t max_bytes = limits.merge_bytes;
   std::vector<document::KeyInterval> merges;
   const auto& segments = statistics.segments();
   for (auto next = segments.begin(); next != segments.end();) {

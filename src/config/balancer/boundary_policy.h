@@ -11,9 +11,19 @@
 
 namespace waybill::config {
 
-// Returns the sorted keys that divide the shard's ranges above max_range_bytes into pieces of about
-// half that size.
-std::vector<std::string> choose_split_keys(const BalancerOptions& options,
+// They grow with the collection, so that its map stays small. See journal/range_size.md.
+struct RangeLimits {
+  explicit RangeLimits(const BalancerOptions& options, std::uint64_t collection_bytes = 0);
+
+  // A larger range is split.
+  std::uint64_t split_bytes;
+  // A merged range holds at most this much, far from the next split.
+  std::uint64_t merge_bytes;
+};
+
+// Returns the sorted keys that divide the shard's ranges above limits.split_bytes into pieces of
+// about half that size.
+std::vector<std::string> choose_split_keys(const RangeLimits& limits,
                                            const routing::RoutingTable& table,
                                            const messages::CollectionStatistics& statistics);
 
@@ -22,9 +32,9 @@ std::vector<std::string> choose_split_keys(const BalancerOptions& options,
 document::KeyInterval take_merge_window(const routing::RoutingTable& table, std::size_t range_count,
                                         std::string& position);
 
-// Returns runs of two or more adjacent ranges of the shard within `window` that hold next to no
-// data and have not changed after `settled_version`.
-std::vector<document::KeyInterval> choose_merges(const BalancerOptions& options,
+// Returns runs of two or more adjacent ranges of the shard within `window` that hold at most
+// limits.merge_bytes and have not changed after `settled_version`.
+std::vector<document::KeyInterval> choose_merges(const RangeLimits& limits,
                                                  const routing::RoutingTable& table,
                                                  const messages::CollectionStatistics& statistics,
                                                  RoutingVersion settled_version,

@@ -10,6 +10,7 @@ namespace {
 
 // A shard's keys may be scattered over many small ranges, so one decision takes many migrations.
 constexpr std::size_t max_moves_per_transfer = 64;
+constexpr std::uint64_t move_size_divisor = 16;
 // When nothing fits the ideal amount, a move may still take this fraction of the difference between
 // the two shards. Any fraction below 1 reduces the variance, so balancing ends.
 constexpr double max_difference_fraction = 0.6;
@@ -48,10 +49,7 @@ std::vector<ShardReport*> sort_candidates(std::vector<ShardReport>& reports,
 class Policy {
  public:
   Policy(const BalancerOptions& options, std::vector<ShardReport>& reports)
-      : options_(options),
-        reports_(reports),
-        mean_(compute_mean(reports)),
-        max_move_bytes_(static_cast<double>(options.max_range_bytes)) {}
+      : options_(options), reports_(reports), mean_(compute_mean(reports)) {}
 
   void drain_shard(ShardReport& donor, bool is_sharded) {
     const auto recipients = sort_candidates(reports_, [&](const ShardReport* report) {
@@ -62,9 +60,10 @@ class Policy {
     const std::string reason = "the donor is being removed";
     if (!is_sharded) return add_move(donor, recipient, {}, reason);
     KeyProfile profile(*donor.statistics, KeyProfile::Resolution::segments);
-    double remaining_bytes = std::min(
-        max_move_bytes_, std::max(mean_.bytes - get_bytes(&recipient),
-                                  static_cast<double>(options_.min_size_difference_bytes)));
+    double remaining_bytes =
+        std::min(get_max_move_bytes(donor),
+                 std::max(mean_.bytes - get_bytes(&recipient),
+                          static_cast<double>(options_.min_size_difference_bytes)));
     while (remaining_bytes > 0 && can_add_move(donor)) {
       const auto taken = profile.take_first_keys(remaining_bytes);
       if (!taken) break;
@@ -103,6 +102,13 @@ class Policy {
   std::vector<Transfer> take_transfers() { return std::move(transfers_); }
 
  private:
+  // Each move is followed by a round, whose duration only a large move amortizes.
+  double get_max_move_bytes(const ShardReport& donor) const {
+    const std::uint64_t share = donor.statistics->document_bytes() / move_size_divisor;
+    return static_cast<double>(
+        std::max(options_.max_range_bytes, std::min(share, options_.max_move_bytes)));
+  }
+
   // A single key cannot be divided, so its shard is entitled to it and to half a share besides.
   double get_load_target(const ShardReport& report) const {
     return std::max(mean_.load, get_hottest_key_load(*report.statistics) + mean_.load / 2);
@@ -118,6 +124,8 @@ class Policy {
   // Spreads over several recipients at once, because the next decision must wait for new rates.
   void offload_shard(ShardReport& donor, const std::vector<ShardReport*>& recipients) {
     KeyProfile profile(*donor.statistics, KeyProfile::Resolution::sampled_keys);
+    // A small move relieves the donor soon.
+    const auto max_bytes = static_cast<double>(options_.max_range_bytes);
     const double target = get_load_target(donor);
     double donor_load = get_load(&donor);
     for (ShardReport* recipient : recipients) {
@@ -129,10 +137,10 @@ class Policy {
       if (amount <= mean_.load * negligible_fraction) break;
       for (double remaining = amount;
            remaining > amount * negligible_fraction && can_add_move(donor);) {
-        auto taken = profile.take_hot_keys({max_move_bytes_, remaining});
+        auto taken = profile.take_hot_keys({max_bytes, remaining});
         if (!taken && remaining == amount && donor_load > get_load_limit(donor, 1)) {
           taken = profile.take_hot_keys(
-              {max_move_bytes_, (donor_load - get_load(recipient)) * max_difference_fraction});
+              {max_bytes, (donor_load - get_load(recipient)) * max_difference_fraction});
         }
         if (!taken) break;
         add_move(donor, *recipient, taken->interval, reason);
@@ -146,7 +154,7 @@ class Policy {
     KeyProfile profile(*donor.statistics, KeyProfile::Resolution::segments);
     const std::string reason = fmt::format("bytes: donor {:.0f}, recipient {:.0f}, mean {:.0f}",
                                            get_bytes(&donor), get_bytes(&recipient), mean_.bytes);
-    const double amount = std::min(ideal_bytes, max_move_bytes_);
+    const double amount = std::min(ideal_bytes, get_max_move_bytes(donor));
     Weight remaining{amount, std::max(get_load_limit(recipient, 0.5) - get_load(&recipient), 0.0)};
     while (remaining.bytes > amount * negligible_fraction && can_add_move(donor)) {
       auto taken = profile.take_cold_data(remaining);
@@ -188,7 +196,6 @@ class Policy {
   const BalancerOptions& options_;
   std::vector<ShardReport>& reports_;
   Weight mean_;
-  double max_move_bytes_;
   std::vector<Transfer> transfers_;
 };
 

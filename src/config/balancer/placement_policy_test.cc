@@ -120,6 +120,21 @@ TEST_F(PlacementPolicyTest, SpreadsOneShardsDataAndFillsAddedShards) {
   expect_even_sizes();
 }
 
+TEST_F(PlacementPolicyTest, ALargeDonorGivesASixteenthOfItsDataUpToTheLimit) {
+  shard_count_ = 2;
+  draining_shard_ = 0;
+  options_.max_range_bytes = mebibyte;
+  const auto count_moved_buckets = [&] {
+    const auto initial_count = std::ssize(list_buckets(1));
+    run_round();
+    return double(std::ssize(list_buckets(1)) - initial_count);
+  };
+  constexpr double segment_buckets = bucket_count / 100.0;
+  EXPECT_NEAR(count_moved_buckets(), bucket_count / 16.0, segment_buckets);
+  options_.max_move_bytes = 900 * bucket_bytes;
+  EXPECT_NEAR(count_moved_buckets(), 900, segment_buckets);
+}
+
 TEST_F(PlacementPolicyTest, SpreadsAHotIntervalAndKeepsSizesEven) {
   std::ranges::fill(loads_, 1.0);
   run_until_still();

@@ -7,13 +7,18 @@ namespace waybill::shard {
 namespace {
 
 // The state of one scan, which background jobs continue.
+// What the scan of a document in a value file costs. Only its key and its pointer are read.
+constexpr std::size_t pointer_cost_bytes = 256;
+
 struct IntervalScan {
   // Blocks. Returns whether it stopped at `batch_bytes`, before the end.
   Result<bool> read_batch(std::size_t batch_bytes) {
     std::size_t read_bytes = 0;
     const storage::Visitor visit = [&](std::string_view storage_key, std::string_view document) {
       if (!add_document(storage_key.substr(schema->document_prefix.size()), document)) return false;
-      read_bytes += document.size();
+      read_bytes += document.size() >= min_file_value_bytes
+                        ? std::min(document.size(), pointer_cost_bytes)
+                        : document.size();
       return read_bytes < batch_bytes;
     };
     RETURN_IF_ERROR(snapshot.visit_range(remaining, storage::Direction::ascending, visit,
@@ -42,6 +47,7 @@ struct IntervalScan {
   storage::KeyRange remaining;
   std::int64_t piece_bytes;
   std::size_t max_piece_count;
+  std::size_t min_file_value_bytes;
   std::vector<MeasuredInterval> pieces;
   std::string last_key;
 };
@@ -51,12 +57,14 @@ struct IntervalScan {
 Task<Result<std::vector<MeasuredInterval>>> measure_interval(
     LogContext& context, std::shared_ptr<const Schema> schema, KeyInterval interval,
     std::int64_t piece_bytes, std::size_t max_piece_count, std::function<bool()> is_paced) {
+  const bool has_value_files = context.replica.get_cluster_version() >= ClusterVersion::release_0_3;
   const auto scan = std::make_shared<IntervalScan>(
       IntervalScan{context.store.get_snapshot(),
                    schema,
                    make_interval_range(schema->document_prefix, interval),
                    piece_bytes,
                    max_piece_count,
+                   has_value_files ? context.store.get_min_file_value_bytes() : SIZE_MAX,
                    {{interval, Size()}}});
   const auto read = [scan, bytes = context.options.scan_batch_bytes] {
     return scan->read_batch(bytes);

@@ -212,9 +212,11 @@ Task<Status> Statistics::load_usage(const Collection& collection) {
 
 std::int64_t Statistics::get_segment_limit(const CollectionUsage& usage) const {
   const Options& options = context_.options;
-  const std::uint64_t share = usage.segments.get_total().bytes / options.target_segment_count;
+  const std::uint64_t total_bytes = usage.segments.get_total().bytes;
+  const std::uint64_t share = total_bytes / options.target_segment_count;
   return static_cast<std::int64_t>(
-      std::max(options.min_segment_bytes, std::min(share, options.max_segment_bytes)));
+      std::max({options.min_segment_bytes, std::min(share, options.max_segment_bytes),
+                total_bytes / options.large_segment_count}));
 }
 
 Task<bool> Statistics::advance_usage(IncarnationId incarnation) {

@@ -1,0 +1,42 @@
+# Moves that compress each document once
+
+## Problem
+
+A terabyte took 12 hours to drain at the default of 24 MiB/s, and the target is 200 MiB/s beside the main job. Moves had not been measured since documents went to value files.
+`benchmarks/transfer.js` moves cold ranges one way, rebuilds a follower, and drains a shard. A profile of its unthrottled move, on 4 CPUs of a busy guest, showed:
+
+| Share of all nodes' CPU time | Where |
+|---|---|
+| 44% | LZ4 in the write-backs of the recipient's three members: 10 µs per document and member, on the one thread that also writes the clients' changes back |
+| 25% | All state loops together |
+
+Each member also wrote a document twice: 2,048 bytes to its log, and about 850 to a value file.
+
+## Options
+
+| Option | Compressions of a document | Disk bytes per member | Assessment |
+|---|---|---|---|
+| Larger batches through the log | 3 | 2,900 | Not built. It leaves the largest cost. |
+| One LZ4 block per log entry | 4 | 1,750 | Not built. Each member would decompress the block, and compress each document again. |
+| Files beside the log | 1 | 850 | Not built. It needs a second replication protocol, and rules for a member that lacks a file, for replay and for ingestion. An [earlier prototype](migration.md#ingesting-sst-files) with table files was slower than the log. |
+| **Runs of documents that are compressed as in a value file** | 1 | 1,800 | Chosen. It saves the same CPU time as files do, and replication, replay, repair and the simulator see only one more kind of mutation. |
+
+The byte counts are calculated from the sizes in [value_files.md](value_files.md#compression).
+
+The recipient's primary compresses each document on a background thread, with a dictionary, and computes its index entries there. A log entry holds the dictionary and about 270
+documents as one sorted run. Members keep the run in their memtables as it is, decompress a document only if it is read, and copy the blocks to a value file with that dictionary.
+Batches are compressed and committed side by side, because the copy's keys are distinct. The first change waits until all of them are applied; the mutation `changes_overtake_loads`
+omits that wait, and fails 5 of 40 seeds.
+
+- **The recipient compresses, not the donor.** That costs network bytes, but the donor's protocol is unchanged, `restore --shard` shares the code, and a shard needs one dictionary per collection instead of one per donor.
+- **Each entry repeats the dictionary,** which is an eighth of its bytes. A replay then needs no earlier entry.
+- **Small documents stay plain** in a run, because they go to table files. Documents of 64 KiB or more, and those with unique keys to check, take the ordinary path.
+- A run that overlaps a range which was removed in the same memtable is inserted document by document. So a range that returns within a minute moves at the earlier cost.
+
+Migrations, re-keying, `restore --shard` and the removal of orphans now stage their items with one loop, `WriteBatch::run_slices`. Their reads stay separate, because each needs other
+guarantees: a migration reads any later state, a re-keying fixed snapshots, and an index build a watched range.
+
+## Rebuilds
+
+A rebuild copied all files and then read them again to verify them, and both passes paid the I/O budget. Each file is now verified as soon as it is complete. The verification
+trails the paced copy, so it needs no budget of its own.
