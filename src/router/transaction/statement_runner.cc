@@ -144,6 +144,9 @@ Task<Status> run_statement(Context& context) {
   Status status = co_await execute_statement(context, *transaction);
   std::move(abort_if_interrupted).Cancel();
   if (!status.ok()) {
+    // The collection has been dropped, renamed or redefined.
+    if (status.error().code == ErrorCode::query_plan_killed)
+      status.error().code = ErrorCode::snapshot_unavailable;
     registry.abort_transaction(*transaction, "by the error " + get_code_name(status.error().code));
     // None of its writes will ever take effect.
     status.error().outcome_unknown = false;
@@ -161,6 +164,7 @@ Task<Status> run_in_snapshot(Context& context) {
   CO_RETURN_IF_ERROR(co_await wait_for_shards(context));
   if (ends_transaction(context.command->name)) co_return co_await context.command->handler(context);
   if (context.request.transaction.has_autocommit) co_return co_await run_statement(context);
+  if (context.command->name == "getMore") co_return co_await context.command->handler(context);
   co_return co_await run_snapshot_read(context);
 }
 

@@ -63,6 +63,8 @@ Status check_source(const Request& request, ErrorCode code, std::string_view sco
 }
 
 Status check_snapshot_read(const Command& command, const Request& request) {
+  // Some drivers repeat the read concern, but a cursor has the snapshot of its first command.
+  if (command.name == "getMore") return {};
   if (!contains(snapshot_commands, command.name) || request.body.get("explain").is_truthy()) {
     return make_error(ErrorCode::invalid_options, "{} does not accept readConcern level 'snapshot'",
                       command.name);

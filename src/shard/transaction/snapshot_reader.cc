@@ -91,7 +91,10 @@ Task<Result<storage::Value>> SnapshotReader::read_document(std::string_view key,
   }
 }
 
-Task<Result<ScanSnapshots::Entry>> SnapshotReader::build_view(KeyAccess access) {
+Task<Result<ScanSnapshots::Entry>> SnapshotReader::build_view(
+    KeyAccess access, std::optional<storage::Memtable> own_changes) {
+  // Large undos are built one at a time, so that their limit does not evict unfinished ones.
+  std::optional<Mutex::Lock> build_lock;
   while (true) {
     CO_ASSIGN_OR_RETURN(const Collection* collection, co_await admit_access(access));
     const Schema& schema = *collection->schema;
@@ -102,16 +105,16 @@ Task<Result<ScanSnapshots::Entry>> SnapshotReader::build_view(KeyAccess access) 
     if (context_.history.may_be_changed_after(get_time(), range)) {
       CO_RETURN_IF_ERROR(context_.history.check_certain(snapshot_, range));
       CO_ASSIGN_OR_RETURN(std::optional<storage::Memtable> undo,
-                          context_.history.build_undo(snapshot_, schema.incarnation));
+                          context_.history.build_undo(snapshot_, schema, intervals));
       if (!undo) {
+        if (!build_lock) build_lock.emplace(co_await context_.history.get_build_mutex().lock());
         co_await yield(context_.runtime);
         continue;
       }
       WAYBILL_PROBE(context_.runtime, "snapshot_scanned_previous_versions");
       overrides.push_back(*std::move(undo));
     }
-    if (transaction_ && transaction_->write_set.has_write_in(range))
-      overrides.push_back(transaction_->write_set.get_changes());
+    if (own_changes) overrides.push_back(*std::move(own_changes));
     storage::Snapshot state = context_.store.get_snapshot();
     for (storage::Memtable& changes : overrides) state = state.with_overrides(std::move(changes));
     co_return ScanSnapshots::Entry{std::move(state), std::move(intervals), schema.key_version};

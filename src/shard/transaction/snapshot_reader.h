@@ -31,7 +31,9 @@ class SnapshotReader {
   // Returns null for an absent document.
   Task<Result<storage::Value>> read_document(std::string_view key, bool is_write = false);
   // Returns the state of the keys that `access` covers.
-  Task<Result<ScanSnapshots::Entry>> build_view(KeyAccess access);
+  // `own_changes` are those of the transaction's write set, if it has any.
+  Task<Result<ScanSnapshots::Entry>> build_view(KeyAccess access,
+                                                std::optional<storage::Memtable> own_changes = {});
 
  private:
   // Returns true if it has waited for a change at or before the snapshot's time.

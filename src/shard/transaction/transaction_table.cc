@@ -103,15 +103,17 @@ Status TransactionTable::add_write(Transaction& transaction, WriteSet::Write wri
   WriteSet& write_set = transaction.write_set;
   const Options& options = context_.options;
   byte_count_ -= write_set.get_byte_count();
+  memory_bytes_ -= write_set.get_memory_bytes();
   write_set.add_write(std::move(write), index_entries);
+  memory_bytes_ += write_set.get_memory_bytes();
   byte_count_ += write_set.get_byte_count();
   if (write_set.get_writes().size() > options.max_transaction_documents ||
-      write_set.get_byte_count() > options.max_transaction_bytes) {
+      write_set.get_memory_bytes() > options.max_transaction_bytes) {
     return make_error(ErrorCode::transaction_too_large,
                       "a transaction can write at most {} documents and {} bytes on one shard",
                       options.max_transaction_documents, options.max_transaction_bytes);
   }
-  if (byte_count_ <= options.max_total_transaction_bytes) return check_decision_space();
+  if (memory_bytes_ <= options.max_total_transaction_bytes) return check_decision_space();
   return make_error(ErrorCode::write_conflict,
                     "the open transactions on {} have written more than {} bytes",
                     context_.replica.get_replica_set().name(), options.max_total_transaction_bytes);
@@ -125,7 +127,8 @@ Status TransactionTable::check_decision_space() const {
 void TransactionTable::discard_writes(Transaction& transaction) {
   WriteSet write_set = std::exchange(transaction.write_set, {});
   byte_count_ -= write_set.get_byte_count();
-  if (write_set.get_byte_count() > context_.options.slice_bytes)
+  memory_bytes_ -= write_set.get_memory_bytes();
+  if (write_set.get_memory_bytes() > context_.options.slice_bytes)
     destroy_in_background(context_.runtime, std::move(write_set));
 }
 

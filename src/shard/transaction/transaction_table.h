@@ -99,6 +99,7 @@ class TransactionTable {
   Transactions transactions_;
   // Of all write sets.
   std::size_t byte_count_ = 0;
+  std::size_t memory_bytes_ = 0;
   Condition added_;
   Gauge& prepared_count_;
   Gauge& lost_decision_count_;

@@ -312,6 +312,12 @@ Status StatementWriter::check_unique_key(WriteBatch& write_batch, const PlannedW
       make_interval_range(prefix, document::make_prefix_interval(index_key));
   ASSIGN_OR_RETURN(const WriteBatch::RangeContent latest,
                    write_batch.read_range(range, max_unique_entries));
+  // The snapshot would otherwise have two documents with the key.
+  const auto is_removal = [](const auto& change) { return change.second == nullptr; };
+  if (context_.history.may_be_released_after(reader_.get_time(), range.begin) ||
+      std::ranges::any_of(context_.overlay.find_changes(range), is_removal)) {
+    return make_conflict_error(schema);
+  }
   const storage::Memtable::Source visit_latest = [&](const storage::KeyRange& part,
                                                      const storage::Visitor& visitor) {
     for (const auto& [key, value] : latest.entries) {

@@ -40,6 +40,17 @@ Status check_origin(const messages::SnapshotContext& snapshot,
   return is_uncertain ? make_uncertain_error() : Status();
 }
 
+std::string serialize_intervals(std::span<const KeyInterval> intervals) {
+  std::string bytes;
+  for (const auto& [min, max] : intervals)
+    bytes += fmt::format("{} {} {}{}", min.size(), max.size(), min, max);
+  return bytes;
+}
+
+std::uint64_t hash_unique_key(std::string_view entry_key, std::string_view entry_value) {
+  return compute_checksum(parse_index_entry(entry_key, entry_value).index_key);
+}
+
 bool have_same_keys(const CollectionRecord& left, const CollectionRecord& right) {
   return left.metadata().key_version() == right.metadata().key_version() &&
          left.has_current_keys() == right.has_current_keys() &&
@@ -67,9 +78,10 @@ void VersionHistory::clear() {
   first_number_ = get_end_number();
   byte_count_ = 0;
   catalog_events_.clear();
-  destroy_in_background(context_.runtime,
-                        std::tuple(std::exchange(versions_, {}), std::exchange(last_numbers_, {}),
-                                   std::exchange(undos_, {})));
+  destroy_in_background(
+      context_.runtime,
+      std::tuple(std::exchange(versions_, {}), std::exchange(last_numbers_, {}),
+                 std::exchange(last_removal_numbers_, {}), std::exchange(undos_, {})));
 }
 
 Status VersionHistory::record_entry(std::span<const Mutation> mutations, HybridTime entry_time,
@@ -93,10 +105,19 @@ Status VersionHistory::record_entry(std::span<const Mutation> mutations, HybridT
     }
     first_entry_index = index + 1;
   }
-  const std::uint64_t max_bytes =
-      std::max(context_.store.get_cache_bytes() / 8, context_.options.min_version_history_bytes);
-  while (byte_count_ > max_bytes) evict_first_version();
+  while (byte_count_ > get_max_bytes()) evict_first_version();
   return {};
+}
+
+std::uint64_t VersionHistory::get_max_bytes() const {
+  return std::max(context_.store.get_cache_bytes() / 8, context_.options.min_version_history_bytes);
+}
+
+// The documents are shared with the versions.
+std::uint64_t VersionHistory::sum_undo_bytes() const {
+  std::uint64_t byte_count = 0;
+  for (const auto& [key, undo] : undos_) byte_count += key.second.size() + undo.key_bytes;
+  return byte_count;
 }
 
 void VersionHistory::add_version(Version version) {
@@ -116,7 +137,10 @@ void VersionHistory::record_document(std::span<const Mutation> index_entries,
     }
     Version version = common;
     version.key = key;
-    if (is_removal) version.previous_value = entry_value;
+    if (is_removal) {
+      version.previous_value = entry_value;
+      last_removal_numbers_[hash_unique_key(key, *entry_value)] = get_end_number();
+    }
     add_version(std::move(version));
   };
   for (const Mutation& entry : index_entries) {
@@ -191,6 +215,10 @@ void VersionHistory::evict_first_version() {
   if (version.key.starts_with(document_tag)) {
     const auto last = last_numbers_.find(compute_checksum(version.key));
     if (last->second == first_number_) last_numbers_.erase(last);
+  } else if (version.previous_value) {
+    const auto last =
+        last_removal_numbers_.find(hash_unique_key(version.key, *version.previous_value));
+    if (last->second == first_number_) last_removal_numbers_.erase(last);
   }
   versions_.pop_front();
   ++first_number_;
@@ -210,7 +238,7 @@ void VersionHistory::evict_undos(MonotonicTime min_use_time) {
 Task<> VersionHistory::run_eviction() {
   Runtime& runtime = context_.runtime;
   while (true) {
-    const auto charge = context_.store.charge_memory(byte_count_);
+    const auto charge = context_.store.charge_memory(byte_count_ + sum_undo_bytes());
     co_await sleep_for(runtime, eviction_interval);
     const MonotonicTime now = runtime.get_monotonic_time();
     const MonotonicTime window_start = now - context_.options.snapshot_window;
@@ -229,6 +257,7 @@ Task<> VersionHistory::run_eviction() {
     if (use_time_ >= window_start) continue;
     undos_.clear();
     last_numbers_ = {};
+    last_removal_numbers_ = {};
     is_recording_ = false;
     co_return;
   }
@@ -323,28 +352,53 @@ Result<std::optional<storage::Value>> VersionHistory::find_document(
   return std::optional(version->previous_value);
 }
 
+bool VersionHistory::may_be_released_after(HybridTime time, std::string_view unique_key) const {
+  const auto last = last_removal_numbers_.find(compute_checksum(unique_key));
+  return last != last_removal_numbers_.end() &&
+         versions_[last->second - first_number_].origin.time > time;
+}
+
 Result<std::optional<storage::Memtable>> VersionHistory::build_undo(
-    const messages::SnapshotContext& snapshot, IncarnationId incarnation) {
+    const messages::SnapshotContext& snapshot, const Schema& schema,
+    std::span<const KeyInterval> intervals) {
   const HybridTime time{snapshot.snapshot_time()};
-  const MonotonicTime now = context_.runtime.get_scheduler().get_recent_time();
-  if (undos_.size() >= max_undo_count && !undos_.contains({time, incarnation})) {
-    const auto get_use_time = [](const auto& entry) { return entry.second.use_time; };
-    undos_.erase(std::ranges::min_element(undos_, {}, get_use_time));
+  const std::string& prefix = schema.document_prefix;
+  const std::pair undo_key(time, prefix + serialize_intervals(intervals));
+  Undo& undo = undos_[undo_key];
+  undo.use_time = context_.runtime.get_scheduler().get_recent_time();
+  // The next batch of an evicted one builds it again.
+  while (undos_.size() > 1 &&
+         (undos_.size() > max_undo_count || sum_undo_bytes() > get_max_bytes())) {
+    const auto get_priority = [&](const auto& entry) {
+      return std::pair(&entry.second == &undo, entry.second.use_time);
+    };
+    destroy_in_background(
+        context_.runtime,
+        std::move(undos_.extract(std::ranges::min_element(undos_, {}, get_priority)).mapped()));
   }
-  Undo& undo = undos_[{time, incarnation}];
-  undo.use_time = now;
   undo.next_number = std::max(undo.next_number, find_first_number(time));
-  const VersionNumber end_number = std::min(get_end_number(), undo.next_number + max_visited_count);
-  for (; undo.next_number < end_number; ++undo.next_number) {
-    const Version& version = versions_[undo.next_number - first_number_];
-    // The tags of documents and of index entries have one size.
-    if (version.origin.time <= time ||
-        split_key(document_tag, version.key).incarnation != incarnation ||
-        undo.changes.find(version.key)) {
+  VersionNumber end_number = std::min(get_end_number(), undo.next_number + max_visited_count);
+  // A document's version follows those of its index entries.
+  while (end_number > undo.next_number &&
+         !versions_[end_number - 1 - first_number_].key.starts_with(document_tag)) {
+    ++end_number;
+  }
+  for (VersionNumber number = undo.next_number; number < end_number; ++number) {
+    const Version& document = versions_[number - first_number_];
+    if (!document.key.starts_with(document_tag)) continue;
+    const VersionNumber first_entry_number = std::exchange(undo.next_number, number + 1);
+    const CommitOrigin& origin = document.origin;
+    if (origin.time <= time || !document.key.starts_with(prefix) ||
+        !document::interval_set_contains(intervals,
+                                         std::string_view(document.key).substr(prefix.size()))) {
       continue;
     }
-    undo.changes.put(version.key, version.previous_value, {});
-    const CommitOrigin& origin = version.origin;
+    for (VersionNumber undone = first_entry_number; undone <= number; ++undone) {
+      const Version& version = versions_[undone - first_number_];
+      if (undo.changes.find(version.key)) continue;
+      undo.changes.put(version.key, version.previous_value, {});
+      undo.key_bytes += version.key.size() + version_overhead_bytes;
+    }
     if (origin.coordinator_shard_id == 0) continue;
     HybridTime& earliest =
         undo.prepare_times.emplace(origin.coordinator_shard_id, origin.prepare_time).first->second;

@@ -28,7 +28,8 @@ class VersionHistory {
   };
 
   // `context` is first used by keep_recording.
-  VersionHistory(Runtime& runtime, LogContext& context) : context_(context), tasks_(runtime) {}
+  VersionHistory(Runtime& runtime, LogContext& context)
+      : context_(context), build_mutex_(runtime), tasks_(runtime) {}
 
   bool is_recording() const { return is_recording_; }
   // Records the changes after the applied state for at least Options::snapshot_window.
@@ -56,10 +57,15 @@ class VersionHistory {
   // Returns the document at the snapshot's time, or nullopt if that is the applied one.
   Result<std::optional<storage::Value>> find_document(const messages::SnapshotContext& snapshot,
                                                       std::string_view storage_key) const;
-  // Returns what turns the applied state of `incarnation` into that of the snapshot. Returns
-  // nullopt after a bounded amount of work; call it again then.
+  // Returns what turns the applied documents of `intervals`, and their index entries, into those of
+  // the snapshot. Returns nullopt after a bounded amount of work; call it again then.
   Result<std::optional<storage::Memtable>> build_undo(const messages::SnapshotContext& snapshot,
-                                                      IncarnationId incarnation);
+                                                      const Schema& schema,
+                                                      std::span<const KeyInterval> intervals);
+  Mutex& get_build_mutex() { return build_mutex_; }
+  // False only if no entry with this storage key, without its document key, was removed after
+  // `time`.
+  bool may_be_released_after(HybridTime time, std::string_view unique_key) const;
 
  private:
   // Versions are numbered in log order, from 1.
@@ -90,6 +96,7 @@ class VersionHistory {
 
   struct Undo {
     storage::Memtable changes;
+    std::uint64_t key_bytes = 0;
     VersionNumber next_number = 0;
     // The earliest prepare_time of `changes`, by coordinator_shard_id.
     std::map<std::uint32_t, HybridTime> prepare_times;
@@ -107,6 +114,8 @@ class VersionHistory {
   bool is_empty_since_creation(IncarnationId incarnation) const;
   Status record_collection(const Mutation& mutation, CatalogEvent event);
   void record_ownership(const Mutation& mutation, CatalogEvent event);
+  std::uint64_t get_max_bytes() const;
+  std::uint64_t sum_undo_bytes() const;
   void evict_first_version();
   void evict_undos(MonotonicTime min_use_time);
   Task<> run_eviction();
@@ -122,7 +131,11 @@ class VersionHistory {
   // By the hash of a document's key.
   absl::flat_hash_map<std::uint64_t, VersionNumber> last_numbers_;
   std::deque<CatalogEvent> catalog_events_;
-  std::map<std::pair<HybridTime, IncarnationId>, Undo> undos_;
+  // By the hash of a removed index entry's storage key without its document key.
+  absl::flat_hash_map<std::uint64_t, VersionNumber> last_removal_numbers_;
+  // By the snapshot's time, and the encoded keys that they cover.
+  std::map<std::pair<HybridTime, std::string>, Undo> undos_;
+  Mutex build_mutex_;
   TaskGroup tasks_;
 };
 

@@ -35,12 +35,31 @@ std::optional<storage::Value> WriteSet::find_document(std::string_view storage_k
   return writes_[found->second].new_document;
 }
 
-bool WriteSet::has_write_in(const storage::KeyRange& range) const {
-  const auto first = write_indexes_.lower_bound(range.begin);
-  return first != write_indexes_.end() && range.is_below_end(first->first);
+const storage::Memtable* WriteSet::find_pinned_changes(std::uint64_t version) {
+  const auto pin = std::ranges::find(pins_, version, &Pin::version);
+  if (pin == pins_.end()) return nullptr;
+  pins_.splice(pins_.end(), pins_, pin);
+  return &pin->changes;
+}
+
+void WriteSet::pin_version(std::uint64_t version, storage::Memtable changes) {
+  constexpr std::size_t max_pin_count = 64;
+  if (pins_.size() == max_pin_count) pins_.pop_front();
+  pins_.push_back({version, std::move(changes)});
+}
+
+void WriteSet::unpin_version(std::uint64_t version) {
+  const auto pin = std::ranges::find(pins_, version, &Pin::version);
+  if (pin != pins_.end()) pins_.erase(pin);
 }
 
 void WriteSet::add_write(Write write, std::span<const Mutation> index_entries) {
+  const auto get_excess_bytes = [](const Write& change) {
+    const std::size_t old_bytes = get_document_bytes(change.old_document);
+    return old_bytes - std::min(old_bytes, get_document_bytes(change.new_document));
+  };
+  ++version_;
+  if (pins_.empty()) retained_bytes_ = 0;
   for (const Mutation& entry : index_entries) {
     if (!changes_.find(entry.key)) byte_count_ += entry.key.size();
     changes_.put(entry.key, entry.value, {});
@@ -50,13 +69,21 @@ void WriteSet::add_write(Write write, std::span<const Mutation> index_entries) {
   const auto [found, is_new] = write_indexes_.try_emplace(write.storage_key, writes_.size());
   if (is_new) {
     byte_count_ += write.storage_key.size();
+    old_bytes_ += get_excess_bytes(write);
     writes_.push_back(std::move(write));
     return;
   }
   Write& earlier = writes_[found->second];
+  const auto is_retaining = [&](const Pin& pin) {
+    return pin.changes.find(earlier.storage_key) == earlier.new_document;
+  };
+  if (std::ranges::any_of(pins_, is_retaining))
+    retained_bytes_ += get_document_bytes(earlier.new_document);
   byte_count_ -= get_document_bytes(earlier.new_document);
+  old_bytes_ -= get_excess_bytes(earlier);
   earlier.is_replacement |= write.is_replacement || !earlier.new_document;
   earlier.new_document = std::move(write.new_document);
+  old_bytes_ += get_excess_bytes(earlier);
 }
 
 }  // namespace waybill::shard

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include <map>
 #include <span>
 #include <string>
@@ -34,18 +35,36 @@ class WriteSet {
   const storage::Memtable& get_changes() const { return changes_; }
   // Of the new documents, and of all keys.
   std::size_t get_byte_count() const { return byte_count_; }
+  // Also of the larger old documents, and of those that pinned versions retain.
+  std::size_t get_memory_bytes() const { return byte_count_ + old_bytes_ + retained_bytes_; }
+  // Rises with every write.
+  std::uint64_t get_version() const { return version_; }
+  // Returns get_changes() of a pinned version, or null if later pins have evicted it.
+  const storage::Memtable* find_pinned_changes(std::uint64_t version);
+  // `changes` are those of `version`. Each call needs one of unpin_version.
+  void pin_version(std::uint64_t version, storage::Memtable changes);
+  void unpin_version(std::uint64_t version);
   // Returns nullopt unless the document has been written.
   std::optional<storage::Value> find_document(std::string_view storage_key) const;
-  bool has_write_in(const storage::KeyRange& range) const;
 
   // `write.old_document` is the transaction's last version, and `index_entries` are their changes.
   void add_write(Write write, std::span<const Mutation> index_entries);
 
  private:
+  struct Pin {
+    std::uint64_t version = 0;
+    storage::Memtable changes;
+  };
+
   std::vector<Write> writes_;
   std::map<std::string, std::size_t, std::less<>> write_indexes_;
   storage::Memtable changes_;
   std::size_t byte_count_ = 0;
+  std::size_t old_bytes_ = 0;
+  std::size_t retained_bytes_ = 0;
+  std::uint64_t version_ = 0;
+  // The most recently used is last.
+  std::list<Pin> pins_;
 };
 
 inline std::size_t get_document_bytes(const storage::Value& document) {
