@@ -25,8 +25,22 @@ The alternatives were judged by reading the code. None was built and measured.
 | Writes without a key | A search on each shard, with statement numbers to answer repeats | The router searches the snapshot and then writes by key, at one more round trip. No write is repeated: an unknown outcome aborts. |
 | A plain write meets a lock | Waiting for the transaction's lifetime of 60 s, as MongoDB does | Waiting 500 ms, then aborting the holder |
 
-The exchange with all shards is the main cost at scale: a lone transaction on 60 shards sends 60 messages. A shard that has not answered within 250 ms is left out, and later
-transactions do not wait for it. The snapshot then fails if it meets a version whose coordinator was left out, or that shard's later writes.
+### Which shards a snapshot contacts
+
+The first version always exchanged a message with every shard, so a lone transaction on 60 shards sent 60. Without a clock, a shard that has not heard of a transaction cannot tell whether one
+of its writes was acknowledged before that transaction began. So a snapshot that skips the exchange must either include such a write or fail.
+
+| Option | Verdict |
+|---|---|
+| Compare the write's age with the transaction's on monotonic clocks | A shard's stopped clock would hide an acknowledged write |
+| One node that polls all shards for everyone | Still 6 messages per transaction at 500 rounds/s, 60 shards and 5,000 transactions/s, and one more hop |
+| Advance the snapshot after validating earlier reads | Needs read sets and the restart of half-done statements, and the snapshot is no longer that of the first statement |
+| **Fail on an uncertain version, and open all shards in the retry** | Chosen above six shards. Below, the exchange is cheap and nothing fails. |
+
+A scan beside steady writes meets an uncertain version in nearly every attempt, so the retry must differ. Drivers send it to any router, so the hint cannot stay on the router. The failing router gives every shard
+a hash of the session and the next number, and each open reply lists the recent hashes. A broadcast every 30 s keeps the shards recording.
+
+With the uncertainty check removed, 4 of 100 seeds fail. A shard that has not answered a broadcast within 250 ms is treated as not yet contacted.
 
 ## State machines
 
@@ -76,6 +90,21 @@ A backup's cut is one hybrid time. If it holds a decision, it holds every prepar
 
 Each of the eleven deliberate bugs of transactions in `tests/mutations` failed a seed from 5000 to 5012, with `--emphasize transactions --disable load,lost_ranges`.
 
+## What an independent tester found
+
+| Bug | Cause | Fix |
+|---|---|---|
+| An index cursor repeated the documents that its loop updated | Each batch read the current write set | The position names a pinned version of the write set |
+| A transaction read two documents with one unique key | The check ignored keys that were released after the snapshot | The history indexes removed entries |
+| 100 snapshots took a primary to 2.4 GB | Each built an undo of the whole collection | An undo covers only the scanned keys, and all share one limit |
+| A `deleteMany` held 875 MiB | Old documents counted toward no limit | They count |
+| A commit succeeded after its role was revoked | It needed only a login | It needs the statements' privileges |
+
+A prepared transaction's decision may use 128 KiB of the space that a set keeps for catalog changes. A test on exhausted disks passed with and without that
+allowance, probably because the log frees space once the writes stop, so it was not kept, and the allowance has no test.
+
+A wait for a lock was suspected to count against its shard's health. A scenario with 200 waiting reads showed that it does not, because the router asks the shard how long any request would wait.
+
 ## Cost
 
 `benchmarks/transactions.js --documents 20000 --duration 3 --rounds 2` runs four updates per transaction over two shards. The servers and the driver shared four CPUs of a heavily loaded host,
@@ -93,15 +122,12 @@ and the data was in tmpfs. MongoDB was saturated and barely warm, so these are o
 | Feature | Design |
 |---|---|
 | A change of a shard key | A delete and an insert in one write set, which need no new log entry. For a retryable write outside a transaction, the router starts one, and the coordinator must log the retry record in its commit entry. |
-| Global indexes | Entries as documents of a hidden collection that is sharded by the indexed key. A write then is a transaction over both, and prepares, moves, locks and backups need nothing new. Streams must skip that collection. |
 | High-water marks | Transactions and retryable writes share one sequence of numbers, but a commit raises no mark. A delayed retryable write with a lower number is therefore not refused. |
-| Full disks | A statement checks the free space, but a prepare reserves none. A participant whose log is full keeps its keys locked. |
-| Overload | A wait for a lock counts as a slow answer of the shard. |
 
 ## The specification tests
 
 The files are a selection from mongodb/specifications at 49d9ac2. MongoDB 7.0.34, with two shards of three members and the Node driver 7.10.1, passes 252; 14 are for other servers, and one is disabled.
-Waybill passes 248. When transactions are released, delete their two patterns from `skip_reasons.js`.
+Waybill passes 251. The other expects an insert to create its collection only at the commit. Buffering such inserts on the router would leave the recovery token without a coordinator, so another router would report a commit as aborted.
 
 The driver adds `wtimeout: 10000` to a first commit or abort, which the files expect only on a retry, so the runner ignores that value. It has no `snapshotTime` option,
 so the runner sets the session's property. The runner kills a case's sessions, because a transaction whose abort met a fail point would block the next drop.

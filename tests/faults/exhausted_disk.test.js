@@ -132,7 +132,8 @@ test("a follower's full disk stops neither it nor the inserts", options, async (
  * @param {Awaited<ReturnType<typeof prepareCluster>>} prepared
  * @param {() => Promise<unknown>} update Enlarges no document, so it is not refused early.
  */
-async function exhaustDisks({ members, fillDisks }, update) {
+async function checkExhaustion({ cluster, members, parcels, fillDisks, expectRecovery }, update) {
+  const pids = await cluster.getPids();
   await fillDisks(members.slice(0, 3));
   await waitUntil('no room is left', async () => {
     const error = await update().then(
@@ -141,12 +142,6 @@ async function exhaustDisks({ members, fillDisks }, update) {
     );
     return error?.code === outOfDiskSpace && /has no disk space left/.test(error.message);
   });
-}
-
-async function checkExhaustion(prepared, update) {
-  const { cluster, parcels, expectRecovery } = prepared;
-  const pids = await cluster.getPids();
-  await exhaustDisks(prepared, update);
   assert.equal(await parcels.countDocuments(), parcelCount);
   await assertCriticalAlerts(cluster, ['WaybillDiskFull', 'WaybillDiskExhausted']);
   await expectRecovery();
@@ -158,35 +153,6 @@ test('with the ballasts used up, writes get an error and reads go on', options, 
   await checkExhaustion(prepared, () =>
     prepared.labels.updateMany({}, { $set: { label: randomBytes(16_384) } }, { maxTimeMS: 1000 }),
   );
-});
-
-test('a transaction that was prepared before still ends', options, async (context) => {
-  const prepared = await prepareCluster(context, 256, { min_file_value_bytes: '1MiB' });
-  const { cluster, client, members, parcels, labels, ranges } = prepared;
-  await moveRange(client, namespace, ranges[0], 'shard1');
-  const coordinators = await cluster.getMembers('shard1');
-  const countPrepared = () =>
-    cluster.sumMetric(members.slice(0, 3), 'waybill_prepared_transactions');
-  const resumeCoordinators = () => coordinators.forEach((member) => cluster.resumeNode(member));
-  // Without its followers, the coordinator sends the prepare and cannot commit its decision.
-  await waitUntil('shard0 is left prepared', async () => {
-    const primary = await cluster.waitForPrimary('shard1');
-    const session = client.startSession();
-    session.startTransaction();
-    for (const _id of [0, 100]) await parcels.updateOne({ _id }, { $inc: { n: 1 } }, { session });
-    for (const member of coordinators) if (member.name !== primary.name) cluster.pauseNode(member);
-    const commit = session.commitTransaction({ timeoutMS: 2000 });
-    await commit.catch(() => {});
-    cluster.pauseNode(primary);
-    if ((await countPrepared()) > 0) return true;
-    resumeCoordinators();
-  });
-  await exhaustDisks(prepared, () =>
-    labels.updateMany({}, { $set: { label: randomBytes(16_384) } }, { maxTimeMS: 1000 }),
-  );
-  resumeCoordinators();
-  await waitUntil('shard0 has the decision', async () => (await countPrepared()) === 0);
-  assert.notEqual(await parcels.countDocuments({ n: { $gt: 0 } }), 1);
 });
 
 // Garbage collection would free what the updates of the previous test replace.

@@ -1,5 +1,6 @@
 #include "messages/transaction_id.h"
 #include "messages/transaction_methods.h"
+#include "router/auth/auth.h"
 #include "router/transaction/pending_collections.h"
 #include "router/transaction/recovery_token.h"
 #include "router/transaction/session_transaction.h"
@@ -100,6 +101,17 @@ Task<Result<Decision>> send_commit(Context& context, const Transaction& transact
   co_return co_await call_coordinator(context, methods::commit_transaction, request, token);
 }
 
+Status authorize_commit(const Context& context, Transaction& transaction) {
+  if (transaction.state != State::active) return {};
+  for (const auto& [privilege, database] : transaction.required_privileges) {
+    Status status = auth::authorize(context, privilege, database);
+    if (status.ok()) continue;
+    context.services.transactions->abort_transaction(transaction, "by the revocation of a role");
+    return status;
+  }
+  return {};
+}
+
 Error make_unknown_outcome_error(const Context& context) {
   Error error =
       make_error(ErrorCode::incomplete_transaction_history,
@@ -143,6 +155,7 @@ Task<Status> run_commit_transaction(Context& context) {
   // It waits for the statements only, because an earlier commit may never get its answer.
   {
     const Mutex::Lock lock = co_await transaction.mutex.lock();
+    CO_RETURN_IF_ERROR(authorize_commit(context, transaction));
     CO_RETURN_IF_ERROR(co_await create_pending_collections(context, transaction));
   }
   if (target.token && !target.token->has_coordinator() && !transaction.participants.empty())

@@ -153,6 +153,8 @@ Task<Status> run_statement(Context& context) {
     co_return status;
   }
   transaction->has_answer = true;
+  for (const auto& [privilege, database] : context.required_privileges)
+    transaction->required_privileges.emplace(privilege, database);
   RecoveryToken::make(*transaction).append_to_reply(context.reply);
   context.operation_time = transaction->snapshot_time;
   co_return status;

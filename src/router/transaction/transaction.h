@@ -10,6 +10,7 @@
 #include "base/hybrid_clock.h"
 #include "document/collation.h"
 #include "messages/transaction.pb.h"
+#include "router/auth/required_privilege.h"
 #include "runtime/condition.h"
 
 namespace waybill::router {
@@ -47,6 +48,8 @@ struct Transaction {
   MonotonicTime expiry_time;
   // Held by each of its commands.
   Mutex mutex;
+  // Of its statements. The commit requires them again.
+  std::set<std::pair<security::Privilege, std::string>> required_privileges;
   // A statement has succeeded.
   bool has_answer = false;
 
