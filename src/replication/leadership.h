@@ -57,6 +57,7 @@ class Leadership : public std::enable_shared_from_this<Leadership> {
   // Also requires `follower_name` to be another member.
   std::shared_ptr<EntrySender> get_sender(const std::string& follower_name);
 
+  GroupCommit& get_group_commit() { return group_commit_; }
   MaintenancePacer& get_maintenance_pacer() { return maintenance_pacer_; }
 
   bool has_capacity() const;

@@ -120,6 +120,15 @@ void Replica::record_maintenance_bytes(std::uint64_t byte_count) {
   member_->get_leadership()->get_maintenance_pacer().record_bytes(byte_count);
 }
 
+MonotonicTime Replica::get_next_batch_time() const {
+  return is_primary() ? member_->get_leadership()->get_group_commit().get_next_release_time()
+                      : MonotonicTime::min();
+}
+
+BatchHold Replica::hold_next_batch() {
+  return BatchHold(is_primary() ? member_->get_leadership() : nullptr);
+}
+
 PrimaryWait Replica::confirm_primary(Term term, MonotonicTime deadline, Urgency urgency) {
   Leadership* leadership = find_leadership(*member_, term);
   if (leadership == nullptr) return Status(make_not_primary_error(*member_));

@@ -7,6 +7,7 @@
 
 #include "base/cluster_version.h"
 #include "replication/administration.pb.h"
+#include "replication/batch_hold.h"
 #include "replication/commit_evidence.pb.h"
 #include "replication/options.h"
 #include "replication/primary_wait.h"
@@ -77,6 +78,9 @@ class Replica {
 
   // Sends each of the next batches to every follower. See GroupCommit.
   void suspend_deferral();
+  // While this primary's writers overlap, when their next batch is due. Otherwise a past time.
+  MonotonicTime get_next_batch_time() const;
+  BatchHold hold_next_batch();
 
   // False while too many entries are pending. Advisory: append_entry still succeeds.
   bool has_capacity() const;

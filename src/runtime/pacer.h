@@ -69,6 +69,8 @@ class Pacer {
   // True for a router.
   bool has_clients() const { return has_clients_; }
   bool is_busy() const { return is_busy_; }
+  // Whether more than 1% of the last window's requests waited for the disk.
+  bool has_disk_waits() const { return disk_wait_ > Duration(); }
   // Whether the loop leaves new requests unread until the next tick.
   bool should_wait_for_tick(MonotonicTime now) const { return is_paced_ && now >= resume_time_; }
   // The least time between two log batches. Zero unless the loop is paced.

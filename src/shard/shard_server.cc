@@ -28,6 +28,7 @@
 #include "shard/write/conflict_queues.h"
 #include "shard/write/document_expiry.h"
 #include "shard/write/document_writer.h"
+#include "shard/write/write_queue.h"
 #include "shard/write/writes.h"
 
 namespace waybill::shard {
@@ -70,8 +71,10 @@ class ShardServer::Components final : StateMachine::Listener {
                  count_journal_},
         read_context_{context_,         replica_,    catalog_, request_gate_,
                       ownership_check_, statistics_, server,   overlay_},
-        write_context_{context_,         request_gate_,     ownership_check_, statistics_,
-                       document_writer_, mark_inheritance_, conflict_queues_, server},
+        write_context_{context_,         request_gate_,    ownership_check_,
+                       statistics_,      document_writer_, mark_inheritance_,
+                       conflict_queues_, write_queue_,     server},
+        write_queue_(runtime, context_),
         mark_inheritance_(context_, client),
         confirmation_(context_, client),
         change_tail_(runtime, replica_, server.get_identity().member_name, decode_changes),
@@ -116,7 +119,16 @@ class ShardServer::Components final : StateMachine::Listener {
           request_total.increment();
           return handler(call, context);
         },
-        [this](const auto& call) { queue_key_prefetches(context_, call); });
+        [this](const auto& call) { this->preview_call(call); });
+  }
+
+  void preview_call(const GetCall& call) { queue_key_prefetches(context_, call); }
+  void preview_call(const WriteCall& call) {
+    const bool is_queued =
+        write_queue_.is_collecting() && call.get_request().statements_size() == 1;
+    queue_key_prefetches(
+        context_, call,
+        is_queued ? storage::PrefetchTarget::entry : storage::PrefetchTarget::value);
   }
 
   // `handler` does not start before the RequestGate has admitted `request`.
@@ -294,6 +306,7 @@ class ShardServer::Components final : StateMachine::Listener {
   LogContext context_;
   ReadContext read_context_;
   WriteContext write_context_;
+  WriteQueue write_queue_;
   MarkInheritance mark_inheritance_;
   CatalogConfirmation confirmation_;
   messages::ChangeTail change_tail_;

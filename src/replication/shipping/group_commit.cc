@@ -47,6 +47,13 @@ void GroupCommit::suspend_deferral() {
   release_to_deferred_follower();
 }
 
+void GroupCommit::end_hold(MonotonicTime due_time) {
+  --hold_count_;
+  if (is_stopped_ || count_waiting_entries() == 0) return;
+  is_overdue_ = context_.runtime.get_scheduler().get_recent_time() >= due_time;
+  batch_changed_.notify_all();
+}
+
 void GroupCommit::release_to_deferred_follower() {
   if (std::exchange(deferred_, released_).index != released_.index) handle_release_();
 }
@@ -56,7 +63,7 @@ bool GroupCommit::is_batch_complete() const {
   // throughput.
   const bool has_all_entries = count_waiting_entries() >= context_.options.group_commit_entries &&
                                !context_.runtime.get_pacer().is_paced();
-  return is_urgent_ || remaining_delayed_batches_ == 0 || has_all_entries ||
+  return is_urgent_ || is_overdue_ || remaining_delayed_batches_ == 0 || has_all_entries ||
          log_.get_cache().get_bytes_after(released_.index) >= max_batch_bytes;
 }
 
@@ -130,7 +137,7 @@ void GroupCommit::release_batch() {
   } else {
     deferred_ = released_;
   }
-  is_urgent_ = false;
+  is_urgent_ = is_overdue_ = false;
   if (remaining_delayed_batches_ > 0) --remaining_delayed_batches_;
   if (remaining_undeferred_batches_ > 0) --remaining_undeferred_batches_;
   handle_release_();
@@ -141,8 +148,9 @@ Task<> GroupCommit::run_loop() {
   while (true) {
     const MonotonicTime due_time = released_.time + get_interval();
     while (!is_stopped_ && count_waiting_entries() == 0) co_await wait_for_change(no_deadline);
-    while (!is_stopped_ && !is_batch_complete() && runtime.get_monotonic_time() < due_time) {
-      co_await wait_for_change(due_time);
+    while (!is_stopped_ && !is_batch_complete() &&
+           (hold_count_ > 0 || runtime.get_monotonic_time() < due_time)) {
+      co_await wait_for_change(hold_count_ > 0 ? no_deadline : due_time);
     }
     co_await wait_for_end_of_turn(runtime);
     if (is_stopped_) co_return;

@@ -33,6 +33,9 @@ class GroupCommit {
   LogIndex get_deferred_index() const { return deferred_.index; }
   // While writers overlap, when their next batch is due. Otherwise a time in the past.
   MonotonicTime get_next_release_time() const;
+  // See BatchHold.
+  void begin_hold() { ++hold_count_; }
+  void end_hold(MonotonicTime due_time);
   // A batch is late this long after its release.
   Duration get_late_delay() const;
   // Call when the role ends.
@@ -73,6 +76,10 @@ class GroupCommit {
   // An estimate of the median time from a release to its commit.
   Duration typical_latency_;
   bool is_urgent_ = false;
+  int hold_count_ = 0;
+  // A hold has ended after its batch was due. An urgent batch may have been released since it
+  // began.
+  bool is_overdue_ = false;
   // Batches that will still be delayed, unless writers overlap again.
   int remaining_delayed_batches_ = 0;
   int remaining_undeferred_batches_ = 0;

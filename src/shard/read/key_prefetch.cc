@@ -27,13 +27,14 @@ void queue_key_prefetches(LogContext& context, const GetCall& call) {
                   reads_bytes ? storage::PrefetchTarget::value : storage::PrefetchTarget::entry);
 }
 
-void queue_key_prefetches(LogContext& context, const WriteCall& call) {
+void queue_key_prefetches(LogContext& context, const WriteCall& call,
+                          storage::PrefetchTarget target) {
   const messages::WriteRequest& request = call.get_request();
   const IncarnationId incarnation{request.header().incarnation()};
-  context.store.queue_prefetch(make_mark_lookup_key(incarnation, request.identity().session()));
+  if (target == storage::PrefetchTarget::value)
+    context.store.queue_prefetch(make_mark_lookup_key(incarnation, request.identity().session()));
   queue_documents(context, incarnation,
-                  request.statements() | std::views::transform(&messages::Statement::key),
-                  storage::PrefetchTarget::value);
+                  request.statements() | std::views::transform(&messages::Statement::key), target);
 }
 
 }  // namespace waybill::shard

@@ -5,6 +5,7 @@
 #include "shard/write/document_writer.h"
 #include "shard/write/first_match_search.h"
 #include "shard/write/multi_write.h"
+#include "shard/write/write_queue.h"
 #include "shard/write/writes.h"
 
 namespace waybill::shard {
@@ -391,6 +392,7 @@ rpc::CallTask write_documents(WriteCall& call, WriteContext& context) {
   RequestGate::Permit permit;
   CO_RETURN_IF_ERROR(co_await context.request_gate.admit_request(call.get_request(), permit));
   CO_RETURN_IF_ERROR(validate_request(call.get_request()));
+  co_await context.write_queue.wait_for_turn(call);
   StatementBatch batch(context, call);
   Status status;
   while (status.ok() && batch.should_continue()) status = co_await batch.execute_next();

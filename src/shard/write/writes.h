@@ -16,6 +16,7 @@ class MarkInheritance;
 class OwnershipCheck;
 class RequestGate;
 class Statistics;
+class WriteQueue;
 
 struct WriteContext : LogContext {
   RequestGate& request_gate;
@@ -24,6 +25,7 @@ struct WriteContext : LogContext {
   DocumentWriter& document_writer;
   MarkInheritance& mark_inheritance;
   ConflictQueues& conflict_queues;
+  WriteQueue& write_queue;
   rpc::Server& server;
 };
 

@@ -123,6 +123,8 @@ class Store {
   // Returns the value that is current when the task completes. Suspends only if get_cached would
   // fail. `key` must be valid when the task starts.
   Task<Result<Value>> get(std::string_view key);
+  // True if get_cached is very likely to succeed. It costs less, and does not count as a use.
+  bool has_cache_entry(std::string_view key) const { return cache_.contains(key); }
   // True if the key has changed since the last write-back began.
   bool is_in_active_memtable(std::string_view key) const {
     return state_.active_.find(key).has_value();
