@@ -1,16 +1,19 @@
 #include "cli/allocator.h"
 
 #include <jemalloc/jemalloc.h>
+#include <linux/mman.h>
 #include <pthread.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <atomic>
 #include <condition_variable>
 #include <fstream>
 #include <limits>
 #include <mutex>
+#include <span>
 #include <thread>
 #include <utility>
 
@@ -43,6 +46,7 @@ constexpr std::size_t prefault_distance_bytes = 8 * huge_page_bytes;
 // on a CPU until it has been busy for a while, and they then wait for a fault to end.
 constexpr std::size_t batches_per_mapping = 4;
 constexpr std::size_t max_prefault_batch_bytes = 64 * mebibyte;
+constexpr std::chrono::milliseconds collapse_interval{30};
 // Much longer than a write-back cycle, whose memory would otherwise be purged and faulted again.
 constexpr ssize_t large_heap_decay_ms = 600'000;
 
@@ -72,6 +76,13 @@ void run_purges() {
 // gets small pages. See journal/migration_stalls.md.
 class Prefaulter {
  public:
+  // For the mappings that precede the first huge one.
+  void add_small_mapping(char* begin, char* end) {
+    const std::lock_guard lock(mutex_);
+    if (begin_ == nullptr && small_mapping_count_ < small_mappings_.size())
+      small_mappings_[small_mapping_count_++] = {begin, end};
+  }
+
   // Returns true for the first mapping.
   bool set_mapping(char* begin, char* end) {
     const std::lock_guard lock(mutex_);
@@ -110,6 +121,22 @@ class Prefaulter {
     while (true) touch_next_page();
   }
 
+  // The first mappings hold the structures that every request uses. A page is inaccessible while
+  // the kernel copies it, so the pages are converted one at a time. Requires set_mapping.
+  void collapse_small_mappings() const {
+    ::pthread_setname_np(::pthread_self(), "collapse");
+    mark_thread_as_background();
+    for (const std::span<char> mapping : std::span(small_mappings_).first(small_mapping_count_)) {
+      const auto begin = reinterpret_cast<std::uintptr_t>(mapping.data());
+      for (char* page = mapping.data() - begin % huge_page_bytes;
+           page < std::to_address(mapping.end()); page += huge_page_bytes) {
+        // The call makes the whole page resident.
+        if (headroom_bytes > 0) ::madvise(page, huge_page_bytes, MADV_COLLAPSE);
+        std::this_thread::sleep_for(collapse_interval);
+      }
+    }
+  }
+
  private:
   // Returns the first huge page that may be prefaulted, or end_.
   char* find_first_page(char* used_end) const {
@@ -140,6 +167,9 @@ class Prefaulter {
   char* next_ = nullptr;
   char* target_ = nullptr;
   char* end_ = nullptr;
+  // jemalloc's hooks must not allocate. Both are constant once begin_ is set.
+  std::array<std::span<char>, 32> small_mappings_;
+  std::size_t small_mapping_count_ = 0;
 };
 
 // jemalloc and the prefault thread use these for the life of the process.
@@ -158,6 +188,8 @@ void start_threads() {
   if (!has_prefault_thread) has_prefault_thread = start_detached([] { prefaulter->run_loop(); });
   if (!has_prefault_thread || (max_resident_bytes != UINT64_MAX && !start_detached(run_purges))) {
     deferred_call = start_threads;
+  } else {
+    start_detached([] { prefaulter->collapse_small_mappings(); });
   }
 }
 
@@ -167,8 +199,12 @@ void* allocate_extent(extent_hooks_t* /*hooks*/, void* address, std::size_t size
   // commit_extent relies on accessible mappings, which is also why nothing is decommitted.
   *commit = true;
   void* extent = default_hooks->alloc(default_hooks, address, size, alignment, zero, commit, arena);
-  if (extent == nullptr || !is_huge) return extent;
+  if (extent == nullptr) return extent;
   char* begin = static_cast<char*>(extent);
+  if (!is_huge) {
+    prefaulter->add_small_mapping(begin, begin + size);
+    return extent;
+  }
   if (prefaulter->set_mapping(begin, begin + size)) {
     deferred_call = start_threads;
   }

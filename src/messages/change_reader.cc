@@ -5,6 +5,7 @@
 
 #include "base/prefetch.h"
 #include "messages/change_tail.h"
+#include "rpc/frame.h"
 #include "runtime/condition.h"
 
 namespace waybill::messages {
@@ -52,7 +53,7 @@ Task<Result<std::optional<Recovery>>> read_recovery(const ChangeSource& source,
   if (!replication::follows_recovery(previous.term, position.term))
     co_return std::optional<Recovery>();
   replication::ReplicaSet members;
-  if (!members.ParseFromString(entry.payload))
+  if (!rpc::parse_body(entry.payload, members))
     co_return make_error(ErrorCode::corruption, "the membership at index {} is malformed",
                          position.index);
   Recovery recovery;
@@ -201,7 +202,8 @@ Task<Result<ChangesReply>> read_reply(const ChangeSource& source, ChangeDecoder 
   for (std::size_t offset = 0; offset < entries.size(); ++offset) {
     const EntryPointer& entry = entries[offset];
     // Entries have left the CPU's cache by now. Beyond a page, the hardware prefetches.
-    const std::string& next_payload = entries[std::min(offset + 1, entries.size() - 1)]->payload;
+    const std::string_view next_payload =
+        entries[std::min(offset + 1, entries.size() - 1)]->payload;
     prefetch_bytes(next_payload.data(), std::min<std::size_t>(next_payload.size(), 4 * kibibyte));
     last = entry->position;
     const std::uint64_t time = to_underlying(entry->position.time);

@@ -14,7 +14,7 @@ std::string get_membership_key() { return reserved_key_prefix + std::string("mem
 
 storage::WriteBatch make_membership_batch(const Entry& entry) {
   storage::WriteBatch batch;
-  batch.put(get_membership_key(), entry.payload);
+  batch.put(get_membership_key(), std::string(entry.payload));
   return batch;
 }
 

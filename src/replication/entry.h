@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <memory>
 #include <string>
+#include <string_view>
 
 #include "base/hybrid_clock.h"
 #include "storage/types.h"
@@ -59,13 +60,16 @@ enum class EntryKind : std::uint8_t {
   membership = 3,
 };
 
+// Does not own its payload, which lives as long as an EntryPointer to it.
 struct Entry {
   LogPosition position;
   EntryKind kind = EntryKind::command;
-  std::string payload;
+  std::string_view payload;
 };
 
 using EntryPointer = std::shared_ptr<const Entry>;
+
+EntryPointer make_entry(const LogPosition& position, EntryKind kind, std::string payload);
 
 inline constexpr std::size_t max_payload_bytes = std::size_t{96} << 20;
 

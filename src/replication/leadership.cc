@@ -70,7 +70,7 @@ LogPosition Leadership::append_entry(EntryKind kind, std::string payload, bool i
   const HybridTime time = next_entry_time_ ? *std::exchange(next_entry_time_, std::nullopt)
                                            : context_.runtime.generate_hybrid_time();
   const LogPosition position{get_last_index() + 1, term_, time};
-  log_->append_entry({position, kind, std::move(payload)});
+  log_->append_entry(make_entry(position, kind, std::move(payload)));
   group_commit_.schedule_release(is_urgent);
   if (kind == EntryKind::command) record_request();
   if (kind != EntryKind::membership) return position;
@@ -87,8 +87,8 @@ LogPosition Leadership::append_entry(EntryKind kind, std::string payload, bool i
 std::shared_ptr<EntrySender> Leadership::get_sender(const std::string& follower_name) {
   std::shared_ptr<EntrySender>& sender = senders_[follower_name];
   if (!sender) {
-    sender =
-        std::make_shared<EntrySender>(context_, consensus_, log_, group_commit_, follower_name);
+    sender = std::make_shared<EntrySender>(context_, consensus_, log_, group_commit_, record_runs_,
+                                           follower_name);
   }
   return sender;
 }

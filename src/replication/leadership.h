@@ -116,6 +116,7 @@ class Leadership : public std::enable_shared_from_this<Leadership> {
   bool is_active_ = true;
   bool is_transferring_ = false;
   GroupCommit group_commit_;
+  RecordRuns record_runs_;
   ReadConfirmer confirmer_;
   MaintenancePacer maintenance_pacer_;
   SpaceAdmission space_admission_;

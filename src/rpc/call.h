@@ -46,6 +46,8 @@ class Call : public ListHook<> {
 
   // Returns memory for the frame of `coroutine`.
   void* reserve_frame(std::size_t byte_count);
+  // Starts to load the request and the frame into the CPU's cache.
+  void prefetch_memory() const;
   // Cancels `coroutine`, if there is one.
   void destroy_coroutine() {
     if (coroutine) std::exchange(coroutine, {}).destroy();

@@ -1,10 +1,18 @@
 #include "rpc/call_pool.h"
 
+#include <algorithm>
+
+#include "base/prefetch.h"
+
 namespace waybill::rpc {
 namespace {
 
 // More than the requests that a saturated primary has in progress.
 constexpr std::size_t max_idle_call_count = 1024;
+// Those of a point read.
+constexpr std::size_t prefetched_call_bytes = sizeof(Call) + 128;
+constexpr std::size_t prefetched_request_bytes = 128;
+constexpr std::size_t prefetched_frame_bytes = 768;
 
 // True if no background job has the request, and all that such jobs did precedes the return.
 bool owns_request(Call& call) {
@@ -26,6 +34,11 @@ void* Call::reserve_frame(std::size_t byte_count) {
   return frame_.get();
 }
 
+void Call::prefetch_memory() const {
+  prefetch_bytes(request_message.get(), prefetched_request_bytes);
+  prefetch_bytes(frame_.get(), std::min(frame_bytes_, prefetched_frame_bytes));
+}
+
 void CallTask::promise_type::finish_call() {
   Call& call = call_;
   Status status = std::move(status_);
@@ -38,6 +51,10 @@ Call& CallPool::acquire_call() {
   Call& call = *idle_calls_.back().release();
   idle_calls_.pop_back();
   call.pool = this;
+  // The calls that follow have been idle for a tick.
+  const std::size_t count = idle_calls_.size();
+  if (count >= 1) idle_calls_[count - 1]->prefetch_memory();
+  if (count >= 2) prefetch_bytes(idle_calls_[count - 2].get(), prefetched_call_bytes);
   return call;
 }
 

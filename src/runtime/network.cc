@@ -50,9 +50,9 @@ void Stream::take_output(std::string& copied, std::vector<SharedOutput>& shared)
   shared_output_bytes_ = 0;
 }
 
-std::vector<std::string_view> Stream::list_pending_output(std::size_t sent_bytes) const {
+Stream::OutputPieces Stream::list_pending_output(std::size_t sent_bytes) const {
   const std::string_view output = output_;
-  std::vector<std::string_view> pieces;
+  OutputPieces pieces;
   pieces.reserve(2 * shared_output_.size() + 1);
   const auto add_piece = [&](std::string_view piece) {
     const std::size_t skipped_bytes = std::min(sent_bytes, piece.size());

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -118,8 +120,10 @@ class Stream {
   virtual bool is_handshaking() const { return false; }
 
  protected:
-  // write_shared copies fewer than `min_shared_bytes`.
-  explicit Stream(std::size_t min_shared_bytes) : min_shared_bytes_(min_shared_bytes) {}
+  using OutputPieces = absl::InlinedVector<std::string_view, 64>;
+
+  // write_shared copies fewer than `byte_count`.
+  void set_min_shared_bytes(std::size_t byte_count) { min_shared_bytes_ = byte_count; }
 
   // Must arrange for the output buffer to be sent at the end of the turn.
   virtual void request_flush() = 0;
@@ -151,7 +155,7 @@ class Stream {
   std::size_t get_pending_bytes() const { return output_.size() + shared_output_bytes_; }
   bool has_shared_output() const { return !shared_output_.empty(); }
   // Returns the pending output after its first `sent_bytes`, as fewer than IOV_MAX pieces.
-  std::vector<std::string_view> list_pending_output(std::size_t sent_bytes) const;
+  OutputPieces list_pending_output(std::size_t sent_bytes) const;
   // Removes the output up to the end of the last shared string within its first `sent_bytes`, and
   // returns the number of bytes removed.
   std::size_t discard_shared_output(std::size_t sent_bytes);

@@ -12,7 +12,7 @@ namespace {
 using replication::LogIndex;
 
 // A large write's entry refers to earlier ones, which hold its fragments.
-bool needs_entry_before(const replication::Record& record, LogIndex index) {
+bool needs_entry_before(const replication::Entry& record, LogIndex index) {
   if (record.kind != replication::EntryKind::command) return false;
   return std::ranges::any_of(shard::view_payload(record.payload).value(), [&](const auto& view) {
     return view.kind == shard::MutationKind::consume_fragment &&
@@ -24,7 +24,7 @@ bool needs_entry_before(const replication::Record& record, LogIndex index) {
 // Visits the intact records of the member's segment files from `index` on, which starts a segment.
 // Returns the index of the first missing one.
 LogIndex visit_records(Process& member, LogIndex index,
-                       absl::FunctionRef<void(const replication::Record& record)> visitor) {
+                       absl::FunctionRef<void(const replication::Entry& record)> visitor) {
   using replication::segment_header_bytes;
   for (LogIndex segment_index = 0; std::exchange(segment_index, index) != index;) {
     const replication::Segment segment({.previous = {.index = index - 1}});
@@ -35,7 +35,7 @@ LogIndex visit_records(Process& member, LogIndex index,
     if (!header.ok()) break;
     replication::RecordReader reader(std::string_view(file->content).substr(segment_header_bytes),
                                      segment_header_bytes, header->salt, index);
-    for (; const std::optional<replication::Record> record = reader.read_record(); ++index) {
+    for (; const std::optional<replication::Entry> record = reader.read_record(); ++index) {
       visitor(*record);
     }
   }

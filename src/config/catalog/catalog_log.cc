@@ -6,6 +6,7 @@
 #include "config/catalog/catalog_storage.h"
 #include "config/catalog/migration_history.h"
 #include "config/commands/command_records.h"
+#include "rpc/frame.h"
 #include "runtime/executor.h"
 
 namespace waybill::config {
@@ -47,7 +48,7 @@ Task<Status> CatalogLog::load_state() {
 
 Step<Status> CatalogLog::apply_entry(const replication::Entry& entry) {
   CatalogChange change;
-  if (!change.ParseFromString(entry.payload)) {
+  if (!rpc::parse_body(entry.payload, change)) {
     return make_error(ErrorCode::corruption, "cannot parse config log entry {}",
                       entry.position.index);
   }

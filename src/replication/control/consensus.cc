@@ -2,6 +2,7 @@
 
 #include "replication/control/removal_file.h"
 #include "replication/membership.h"
+#include "rpc/frame.h"
 
 namespace waybill::replication {
 namespace {
@@ -295,10 +296,10 @@ Task<> Consensus::wait_for_hard_state_sync() {
 }
 
 // Addresses in options.initial_set override the logged ones.
-Result<ReplicaSet> Consensus::parse_members(const std::string& payload) const {
+Result<ReplicaSet> Consensus::parse_members(std::string_view payload) const {
   const ReplicaSet& initial_set = context_.options.initial_set;
   ReplicaSet replica_set;
-  if (!replica_set.ParseFromString(payload)) {
+  if (!rpc::parse_body(payload, replica_set)) {
     return make_error(ErrorCode::corruption, "a membership entry is malformed");
   }
   if (replica_set.name() != initial_set.name()) {
@@ -313,7 +314,7 @@ Result<ReplicaSet> Consensus::parse_members(const std::string& payload) const {
   return replica_set;
 }
 
-Status Consensus::set_committed_members(const std::string& payload) {
+Status Consensus::set_committed_members(std::string_view payload) {
   ASSIGN_OR_RETURN(committed_members_, parse_members(payload));
   members_changed_.notify_all();
   return {};

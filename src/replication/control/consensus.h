@@ -81,7 +81,7 @@ class Consensus {
   // Call after a membership entry has been appended or removed, or the committed one has changed.
   void refresh_members();
   // Takes the payload of an applied membership entry.
-  Status set_committed_members(const std::string& payload);
+  Status set_committed_members(std::string_view payload);
   const ReplicaSet& get_committed_members() const { return committed_members_; }
   // The committed identifier of the set that this disk belongs to, or zero.
   std::uint64_t get_set_id() const {
@@ -125,7 +125,7 @@ class Consensus {
   };
 
   LocalState observe_local_state() const;
-  Result<ReplicaSet> parse_members(const std::string& payload) const;
+  Result<ReplicaSet> parse_members(std::string_view payload) const;
   void execute_effects();
   void publish_role();
   Task<> send_message(rpc::Peer peer, Heartbeat heartbeat);

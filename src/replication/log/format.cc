@@ -119,20 +119,20 @@ std::optional<HybridTime> peek_record_time(std::string_view bytes, LogIndex inde
   return load_little_endian<HybridTime>(bytes.data() + 32);
 }
 
-std::optional<Record> RecordReader::read_record() {
+std::optional<Entry> RecordReader::read_record() {
   std::size_t offset = consumed_bytes_;
-  std::optional<Record> record = decode_record(offset);
+  std::optional<Entry> record = decode_record(offset);
   if (!record) {
     offset = align_to_block(get_end_offset()) - file_offset_;
     record = decode_record(offset);
   }
   if (!record) return std::nullopt;
-  consumed_bytes_ = offset + record->get_size();
+  consumed_bytes_ = offset + get_record_size(*record);
   ++next_index_;
   return record;
 }
 
-std::optional<Record> RecordReader::decode_record(std::size_t offset) const {
+std::optional<Entry> RecordReader::decode_record(std::size_t offset) const {
   if (offset + record_header_bytes > bytes_.size()) return std::nullopt;
   const char* header = bytes_.data() + offset;
   const std::size_t size = record_header_bytes + load_little_endian<std::uint32_t>(header + 8);
@@ -146,7 +146,19 @@ std::optional<Record> RecordReader::decode_record(std::size_t offset) const {
   }
   const std::string_view bytes = bytes_.substr(offset, size);
   if (!has_valid_checksum(bytes, salt_)) return std::nullopt;
-  return Record{position, static_cast<EntryKind>(kind), bytes.substr(record_header_bytes)};
+  return Entry{position, static_cast<EntryKind>(kind), bytes.substr(record_header_bytes)};
+}
+
+EntryBlock::EntryBlock(std::string records, std::uint64_t file_offset, std::uint64_t salt,
+                       LogIndex first_index)
+    : bytes(std::move(records)) {
+  // About the smallest record of a document's write.
+  constexpr std::size_t typical_record_bytes = 512;
+  constexpr std::size_t max_reserved_count = 128;
+  entries.reserve(std::min(bytes.size() / typical_record_bytes, max_reserved_count));
+  RecordReader reader(bytes, file_offset, salt, first_index);
+  while (const std::optional<Entry> entry = reader.read_record()) entries.push_back(*entry);
+  is_complete = reader.get_end_offset() == file_offset + bytes.size();
 }
 
 }  // namespace waybill::replication

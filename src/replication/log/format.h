@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/result.h"
 #include "replication/entry.h"
@@ -38,16 +39,6 @@ struct SegmentHeader {
   std::uint64_t salt = 0;
   // The entry that precedes the segment's first.
   EntryId previous;
-};
-
-// A decoded record, whose payload refers to the encoded bytes.
-struct Record {
-  LogPosition position;
-  EntryKind kind = EntryKind::command;
-  std::string_view payload;
-
-  std::size_t get_size() const { return record_header_bytes + payload.size(); }
-  Entry to_entry() const { return {position, kind, std::string(payload)}; }
 };
 
 inline std::size_t get_record_size(const Entry& entry) {
@@ -89,19 +80,36 @@ class RecordReader {
                LogIndex first_index)
       : bytes_(bytes), file_offset_(file_offset), salt_(salt), next_index_(first_index) {}
 
-  // Returns nullopt at the end of the bytes or at the first invalid record.
-  std::optional<Record> read_record();
+  // Returns nullopt at the end of the bytes or at the first invalid record. The payload refers to
+  // `bytes`.
+  std::optional<Entry> read_record();
   // The file offset after the last record that was returned.
   std::uint64_t get_end_offset() const { return file_offset_ + consumed_bytes_; }
 
  private:
-  std::optional<Record> decode_record(std::size_t offset) const;
+  std::optional<Entry> decode_record(std::size_t offset) const;
 
   std::string_view bytes_;
   std::uint64_t file_offset_;
   std::uint64_t salt_;
   LogIndex next_index_;
   std::size_t consumed_bytes_ = 0;
+};
+
+// The entries of some encoded records. They share those bytes, so none costs a copy or an
+// allocation of its own.
+struct EntryBlock {
+  // The other parameters are those of RecordReader.
+  EntryBlock(std::string records, std::uint64_t file_offset, std::uint64_t salt,
+             LogIndex first_index);
+  EntryBlock(const EntryBlock&) = delete;
+  EntryBlock& operator=(const EntryBlock&) = delete;
+
+  std::string bytes;
+  // Up to the first invalid record.
+  std::vector<Entry> entries;
+  // False if bytes follow the last of them.
+  bool is_complete = false;
 };
 
 }  // namespace waybill::replication

@@ -96,13 +96,12 @@ Log::Log(Runtime& runtime, const Options& options, std::shared_ptr<storage::Ball
   tasks_.spawn(run_writer(), WorkClass::control);
 }
 
-void Log::append_entry(Entry entry) {
-  if (entry.position.index <= get_last_index()) truncate_from(entry.position.index);
-  term_index_.append_record({entry.position, entry.kind, entry.payload});
-  last_position_ = entry.position;
-  runtime_.get_hybrid_clock().observe_time(entry.position.time);
-  cache_.append_entry(std::make_shared<const Entry>(std::move(entry)),
-                      runtime_.get_scheduler().get_recent_time());
+void Log::append_entry(EntryPointer entry) {
+  if (entry->position.index <= get_last_index()) truncate_from(entry->position.index);
+  term_index_.append_record(*entry);
+  last_position_ = entry->position;
+  runtime_.get_hybrid_clock().observe_time(last_position_.time);
+  cache_.append_entry(std::move(entry), runtime_.get_scheduler().get_recent_time());
 }
 
 Duration Log::get_age_after(LogIndex index) const {
@@ -383,7 +382,7 @@ Task<Status> Log::write_batch() {
   std::uint64_t record_offset = write_offset_ + (needs_segment ? segment_header_bytes : 0);
   write_offset_ += bytes.size();
   for (const EntryPointer& entry : entries) {
-    segment.add_record(record_offset, {entry->position, entry->kind, entry->payload}, options_);
+    segment.add_record(record_offset, *entry, options_);
     record_offset = segment.end_offset;
   }
   durable_index_ =

@@ -52,7 +52,7 @@ class Log {
   Duration get_age_after(LogIndex index) const;
 
   // Requires an index in (base index, last index + 1]. Replaces the entries from that index on.
-  void append_entry(Entry entry);
+  void append_entry(EntryPointer entry);
   // Returns null unless the writer waits for disk space.
   const Error* find_space_error() const { return space_error_ ? &*space_error_ : nullptr; }
   // Starts making all entries so far durable.

@@ -44,7 +44,8 @@ void write_segment(FileSystem& file_system, Input& input) {
       entry.position.index += action % 8 == 4 ? input.take_byte() % 3 : 1;
       if (action % 8 == 5) entry.position.term = Term{input.take_byte() % 4};
       entry.kind = static_cast<EntryKind>(action / 8 % 5);
-      entry.payload.assign(input.take_byte() * (action % 8 == 6 ? 300 : 1), 'x');
+      const std::string payload(input.take_byte() * (action % 8 == 6 ? 300 : 1), 'x');
+      entry.payload = payload;
       append_record(bytes, entry, header.salt);
     }
   }

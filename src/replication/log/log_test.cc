@@ -9,10 +9,11 @@ namespace {
 
 constexpr const char* directory = "/data/log";
 
-Entry make_entry(LogIndex index, std::uint64_t term) {
+EntryPointer make_entry(LogIndex index, std::uint64_t term) {
   std::string payload = fmt::format("{}/{}", index, term);
   payload.resize(300 + index % 7 * 400, '.');
-  return {{index, Term{term}, HybridTime{index}}, EntryKind::command, payload};
+  return replication::make_entry({index, Term{term}, HybridTime{index}}, EntryKind::command,
+                                 payload);
 }
 
 // The parameter is Options::use_direct_io.
@@ -57,10 +58,10 @@ class LogTest : public ::testing::TestWithParam<bool> {
           runtime_->run_task(log_->read_entries(index, log_->get_last_index(), 3000));
       ASSERT_TRUE(entries.ok()) << entries.error().message;
       for (const EntryPointer& entry : *entries) {
-        const Entry expected =
+        const EntryPointer expected =
             make_entry(index, to_underlying(*log_->get_term_index().find_term(index)));
-        ASSERT_EQ(entry->position, expected.position);
-        ASSERT_EQ(entry->payload, expected.payload);
+        ASSERT_EQ(entry->position, expected->position);
+        ASSERT_EQ(entry->payload, expected->payload);
         ++index;
       }
     }
@@ -108,16 +109,17 @@ INSTANTIATE_TEST_SUITE_P(DirectIo, LogTest, ::testing::Bool());
 
 TEST(RecordTest, HeaderAndPayloadEqualTheRecord) {
   for (const std::size_t payload_bytes : {0, 1, 208, 209, 1000, 1024, 8192, 100'001}) {
-    Entry entry{{7, Term{3}, HybridTime{9}}};
+    std::string payload;
     for (std::size_t index = 0; index < payload_bytes; ++index) {
-      entry.payload.push_back(static_cast<char>(index % 251));
+      payload.push_back(static_cast<char>(index % 251));
     }
+    const Entry entry{{7, Term{3}, HybridTime{9}}, EntryKind::command, payload};
     for (const std::uint64_t salt : {0, 12345}) {
       std::string record = "prefix";
       std::string header = record;
       append_record(record, entry, salt);
       append_record_header(header, entry, salt);
-      EXPECT_TRUE(header + entry.payload == record) << payload_bytes;
+      EXPECT_TRUE(header + payload == record) << payload_bytes;
     }
   }
 }

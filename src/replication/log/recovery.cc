@@ -25,8 +25,8 @@ EntryId find_entry_beyond_damage(std::string_view file_bytes, std::uint64_t offs
     const std::optional<LogIndex> index = peek_record_index(bytes);
     if (!index || *index <= segment.last_index) continue;
     RecordReader reader(bytes, offset, segment.header.salt, *index);
-    while (const std::optional<Record> record = reader.read_record()) {
-      has_two_batches |= reader.get_end_offset() - record->get_size() != offset;
+    while (const std::optional<Entry> record = reader.read_record()) {
+      has_two_batches |= reader.get_end_offset() - get_record_size(*record) != offset;
       offset = reader.get_end_offset();
       last_entry = to_entry_id(record->position);
     }
@@ -59,7 +59,7 @@ EntryId find_damaged_tail(std::string_view file_bytes, std::uint64_t offset,
       continue;
     }
     RecordReader reader(bytes, start, salt, index);
-    while (const std::optional<Record> record = reader.read_record()) {
+    while (const std::optional<Entry> record = reader.read_record()) {
       last_position = record->position;
       start = offset = reader.get_end_offset();
     }
@@ -82,9 +82,9 @@ Status scan_segment(FileSystem& file_system, const std::string& directory, Segme
   RecoveredLog& run = runs.back();
   RecordReader reader(std::string_view(bytes).substr(segment_header_bytes), segment_header_bytes,
                       header.salt, segment.get_first_index());
-  while (const std::optional<Record> record = reader.read_record()) {
+  while (const std::optional<Entry> record = reader.read_record()) {
     if (record->position.term < run.term_index.get_last_id().term) break;
-    segment.add_record(reader.get_end_offset() - record->get_size(), *record, options);
+    segment.add_record(reader.get_end_offset() - get_record_size(*record), *record, options);
     run.term_index.append_record(*record);
     run.last_position = record->position;
   }

@@ -13,7 +13,7 @@ constexpr std::string_view segment_suffix = ".segment";
 // Release 0.2.0 deletes such files.
 constexpr std::string_view condensed_suffix = ".condensed";
 
-bool is_omissible(const Record& record, const Options& options) {
+bool is_omissible(const Entry& record, const Options& options) {
   return record.kind == EntryKind::no_op ||
          (record.kind == EntryKind::command && options.is_omissible != nullptr &&
           options.is_omissible(record.payload));
@@ -40,7 +40,7 @@ std::string Segment::get_path(const std::string& directory) const {
                      is_condensed ? condensed_suffix : segment_suffix);
 }
 
-void Segment::add_record(std::uint64_t offset, const Record& record, const Options& options) {
+void Segment::add_record(std::uint64_t offset, const Entry& record, const Options& options) {
   ++last_index;
   if (seek_points.empty()) first_time = record.position.time;
   // The padding before the record counts too.
@@ -48,7 +48,7 @@ void Segment::add_record(std::uint64_t offset, const Record& record, const Optio
   if (seek_points.empty() || offset >= seek_points.back().offset + seek_interval_bytes) {
     seek_points.push_back({last_index, offset});
   }
-  end_offset = offset + record.get_size();
+  end_offset = offset + get_record_size(record);
   file_bytes = std::max(file_bytes, end_offset);
 }
 
@@ -73,8 +73,8 @@ Result<Segment> load_segment(FileSystem& file_system, const std::string& directo
   Segment loaded(segment.header);
   loaded.is_condensed = segment.is_condensed;
   RecordReader reader = make_reader(bytes, segment);
-  while (const std::optional<Record> record = reader.read_record())
-    loaded.add_record(reader.get_end_offset() - record->get_size(), *record, options);
+  while (const std::optional<Entry> record = reader.read_record())
+    loaded.add_record(reader.get_end_offset() - get_record_size(*record), *record, options);
   return loaded;
 }
 
@@ -87,11 +87,11 @@ Result<Segment> condense_segment(FileSystem& file_system, const std::string& dir
   std::string output = encode_segment_header(segment.header);
   RecordReader reader = make_reader(bytes, segment);
   while (condensed.last_index < segment.last_index) {
-    std::optional<Record> record = reader.read_record();
+    std::optional<Entry> record = reader.read_record();
     if (!record) return describe_damage({source_path}, condensed.last_index + 1);
-    if (is_omissible(*record, options)) record = Record{record->position, EntryKind::no_op};
+    if (is_omissible(*record, options)) record = Entry{record->position, EntryKind::no_op};
     condensed.add_record(output.size(), *record, options);
-    append_record(output, record->to_entry(), segment.header.salt);
+    append_record(output, *record, segment.header.salt);
   }
   const std::string path = condensed.get_path(directory);
   const auto write_copy = [&]() -> Status {
@@ -115,10 +115,10 @@ Result<std::vector<EntryPointer>> read_slice(FileSystem& file_system, const Segm
   RecordReader reader(bytes, slice.begin_offset, slice.salt, slice.first_index);
   std::vector<EntryPointer> entries;
   std::size_t total_bytes = 0;
-  while (const std::optional<Record> record = reader.read_record()) {
+  while (const std::optional<Entry> record = reader.read_record()) {
     if (record->position.index < first_index) continue;
-    entries.push_back(std::make_shared<const Entry>(record->to_entry()));
-    total_bytes += record->get_size();
+    entries.push_back(make_entry(record->position, record->kind, std::string(record->payload)));
+    total_bytes += get_record_size(*record);
     if (record->position.index == last_index || total_bytes >= max_bytes) break;
   }
   if (entries.empty()) return describe_damage(slice, first_index);

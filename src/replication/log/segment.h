@@ -33,7 +33,7 @@ struct Segment {
   LogIndex get_first_index() const { return header.previous.index + 1; }
   std::string get_path(const std::string& directory) const;
   // Registers the next record, which starts at `offset`.
-  void add_record(std::uint64_t offset, const Record& record, const Options& options);
+  void add_record(std::uint64_t offset, const Entry& record, const Options& options);
   // Returns a slice that includes the record of `index` and about `max_bytes` after it.
   SegmentSlice get_slice(const std::string& directory, LogIndex index, std::size_t max_bytes) const;
 

@@ -23,12 +23,12 @@ std::optional<LogIndex> TermIndex::find_last_match(std::span<const EntryId> othe
 const Entry* TermIndex::find_established_membership() const {
   LogIndex end_index = get_last_id().index;
   for (auto entry = memberships_.rbegin(); entry != memberships_.rend(); ++entry, --end_index) {
-    if (entry->position.index < end_index) return &*entry;
+    if ((*entry)->position.index < end_index) return entry->get();
   }
   return nullptr;
 }
 
-void TermIndex::append_record(const Record& record) {
+void TermIndex::append_record(const Entry& record) {
   const EntryId id = to_entry_id(record.position);
   const EntryId last = get_last_id();
   CHECK(id.index == last.index + 1 && id.term >= last.term,
@@ -39,7 +39,8 @@ void TermIndex::append_record(const Record& record) {
   } else {
     term_ends_.push_back(id);
   }
-  if (record.kind == EntryKind::membership) memberships_.push_back(record.to_entry());
+  if (record.kind == EntryKind::membership)
+    memberships_.push_back(make_entry(record.position, record.kind, std::string(record.payload)));
 }
 
 void TermIndex::truncate_from(LogIndex index) {
@@ -49,14 +50,14 @@ void TermIndex::truncate_from(LogIndex index) {
   kept->index = index - 1;
   term_ends_.erase(kept + 1, term_ends_.end());
   std::erase_if(memberships_,
-                [index](const Entry& entry) { return entry.position.index >= index; });
+                [index](const EntryPointer& entry) { return entry->position.index >= index; });
 }
 
 void TermIndex::trim_through(LogIndex index) {
   base_index_ = index;
   std::erase_if(term_ends_, [index](const EntryId& end) { return end.index < index; });
   std::erase_if(memberships_,
-                [index](const Entry& entry) { return entry.position.index <= index; });
+                [index](const EntryPointer& entry) { return entry->position.index <= index; });
 }
 
 }  // namespace waybill::replication

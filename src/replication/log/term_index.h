@@ -28,14 +28,14 @@ class TermIndex {
   std::optional<LogIndex> find_last_match(std::span<const EntryId> other_term_ends) const;
   // Returns null if the log has no membership entry.
   const Entry* find_last_membership() const {
-    return memberships_.empty() ? nullptr : &memberships_.back();
+    return memberships_.empty() ? nullptr : memberships_.back().get();
   }
   // Returns the last membership that an entry of another kind follows, or null. A primary appends
   // those only after its first entry has committed, so the set's identifier in it is final.
   const Entry* find_established_membership() const;
 
   // Requires the index after the last, and a term that is not lower.
-  void append_record(const Record& record);
+  void append_record(const Entry& record);
   // Requires `index` in (base index, last index].
   void truncate_from(LogIndex index);
   void trim_through(LogIndex index);
@@ -43,7 +43,7 @@ class TermIndex {
  private:
   LogIndex base_index_;
   std::vector<EntryId> term_ends_;
-  std::vector<Entry> memberships_;
+  std::vector<EntryPointer> memberships_;
 };
 
 }  // namespace waybill::replication

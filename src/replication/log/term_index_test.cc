@@ -8,7 +8,7 @@ namespace {
 TEST(TermIndexTest, MembershipIsEstablishedOnlyByLaterEntryOfAnotherKind) {
   TermIndex index;
   const auto append_entry = [&](EntryKind kind, std::uint64_t term) {
-    Record record;
+    Entry record;
     record.position = {index.get_last_id().index + 1, Term{term}};
     record.kind = kind;
     index.append_record(record);

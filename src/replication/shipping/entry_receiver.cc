@@ -207,7 +207,8 @@ std::optional<LogIndex> EntryReceiver::accept_fragment(PullReply& reply) {
   if (previous.index > term_index.get_base_index() && !term_index.contains(previous)) {
     return std::nullopt;
   }
-  if (reply.sliced_record_bytes() == 0) return append_records(previous.index, reply.records());
+  if (reply.sliced_record_bytes() == 0)
+    return append_records(previous.index, std::move(*reply.mutable_records()));
 
   if (reply.slice_offset() == 0) {
     partial_ = {previous.index + 1};
@@ -237,16 +238,17 @@ void EntryReceiver::stop_diverged_member(LogIndex index) {
 }
 
 std::optional<LogIndex> EntryReceiver::append_records(LogIndex previous_index,
-                                                      std::string_view records) {
+                                                      std::string records) {
   Log& log = logs_.get_pull_log();
   const TermIndex& term_index = log.get_term_index();
   const LogIndex committed_index = get_committed_index();
   LogIndex index = previous_index;
   bool affects_members = false;
-  RecordReader reader(records, 0, network_salt, index + 1);
-  while (const std::optional<Record> record = reader.read_record()) {
-    index = record->position.index;
-    if (index < term_index.get_base_index() || term_index.contains(to_entry_id(record->position))) {
+  const auto block =
+      std::make_shared<const EntryBlock>(std::move(records), 0, network_salt, index + 1);
+  for (const Entry& entry : block->entries) {
+    index = entry.position.index;
+    if (index < term_index.get_base_index() || term_index.contains(to_entry_id(entry.position))) {
       continue;
     }
     if (index <= committed_index) {
@@ -255,13 +257,13 @@ std::optional<LogIndex> EntryReceiver::append_records(LogIndex previous_index,
     }
     const bool is_conflict = index <= log.get_last_index();
     if (is_conflict) WAYBILL_PROBE(context_.runtime, "divergent_entries_truncated");
-    affects_members |= is_conflict || record->kind == EntryKind::membership;
-    log.append_entry(record->to_entry());
+    affects_members |= is_conflict || entry.kind == EntryKind::membership;
+    log.append_entry(EntryPointer(block, &entry));
   }
   // This step also lowers the marker before a truncation reaches the disk.
   if (affects_members) consensus_.refresh_members();
   if (log.get_durable_index() < log.get_last_index()) log.request_sync();
-  return reader.get_end_offset() == records.size() ? std::optional(index) : std::nullopt;
+  return block->is_complete ? std::optional(index) : std::nullopt;
 }
 
 }  // namespace waybill::replication

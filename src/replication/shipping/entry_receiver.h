@@ -44,7 +44,7 @@ class EntryReceiver {
   // Each returns the last index at which the log now equals the primary's, or nullopt if the
   // fragment does not continue the log.
   std::optional<LogIndex> accept_fragment(PullReply& reply);
-  std::optional<LogIndex> append_records(LogIndex previous_index, std::string_view records);
+  std::optional<LogIndex> append_records(LogIndex previous_index, std::string records);
   Task<> wait_for_sync(LogIndex index);
 
   MemberContext& context_;

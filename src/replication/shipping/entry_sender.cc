@@ -3,11 +3,13 @@
 namespace waybill::replication {
 
 EntrySender::EntrySender(MemberContext& context, Consensus& consensus, std::shared_ptr<Log> log,
-                         const GroupCommit& group_commit, std::string follower_name)
+                         const GroupCommit& group_commit, RecordRuns& runs,
+                         std::string follower_name)
     : context_(context),
       consensus_(consensus),
       log_(std::move(log)),
       group_commit_(group_commit),
+      runs_(runs),
       follower_name_(std::move(follower_name)),
       reply_due_(context.runtime) {}
 
@@ -22,7 +24,7 @@ Task<Result<rpc::SharedReply<PullReply>>> EntrySender::serve_pull(const PullRequ
     co_await reply_due_.wait();
     CO_RETURN_IF_ERROR(check_session(session));
   }
-  if (entries_.empty() && has_released_entries()) {
+  if (entries_.empty() && has_released_entries() && find_next_run() == nullptr) {
     co_await read_entries();
     CO_RETURN_IF_ERROR(check_session(session));
   }
@@ -123,9 +125,27 @@ void EntrySender::add_slice(rpc::SharedReply<PullReply>& reply) {
   entries_.pop_front();
 }
 
-// Large payloads are not copied.
-void EntrySender::add_records(rpc::SharedReply<PullReply>& reply) {
-  rpc::SharedField& field = reply.add_field(PullReply::kRecordsFieldNumber);
+const RecordRuns::Run* EntrySender::find_next_run() const {
+  return entries_.empty() ? runs_.find_run(sent_entry_->index + 1) : nullptr;
+}
+
+void EntrySender::add_run(rpc::SharedField& field, const RecordRuns::Run& run) {
+  field.parts.push_back(run.records);
+  sent_entry_ = run.last_entry;
+  sent_record_bytes_ = 0;
+}
+
+void EntrySender::add_encoded_runs(rpc::SharedField& field) {
+  WAYBILL_PROBE(context_.runtime, "encoded_records_reused");
+  std::uint64_t total_bytes = 0;
+  while (const RecordRuns::Run* run = find_next_run()) {
+    total_bytes += run->records->size();
+    if (total_bytes > context_.options.fragment_bytes) return;
+    add_run(field, *run);
+  }
+}
+
+RecordRuns::Run EntrySender::encode_run() {
   std::size_t entry_count = 0;
   std::uint64_t total_bytes = 0;
   for (const EntryPointer& entry : entries_) {
@@ -133,21 +153,16 @@ void EntrySender::add_records(rpc::SharedReply<PullReply>& reply) {
     total_bytes += get_record_size(*entry);
     ++entry_count;
   }
+  RecordRuns::Run run{entries_.front()->position.index,
+                      to_entry_id(entries_[entry_count - 1]->position)};
   std::string records;
   records.reserve(total_bytes);
   for (; entry_count > 0; --entry_count, entries_.pop_front()) {
-    const EntryPointer& entry = entries_.front();
-    sent_entry_ = to_entry_id(entry->position);
-    if (entry->payload.size() < Stream::min_shared_output_bytes) {
-      append_record(records, *entry, network_salt);
-    } else {
-      append_record_header(records, *entry, network_salt);
-      field.add_part(std::exchange(records, {}));
-      field.parts.emplace_back(entry, &entry->payload);
-    }
+    append_record(records, *entries_.front(), network_salt);
   }
-  field.add_part(std::move(records));
-  sent_record_bytes_ = 0;
+  run.records = std::make_shared<const std::string>(std::move(records));
+  runs_.add_run(run);
+  return run;
 }
 
 void EntrySender::compress_records(rpc::SharedReply<PullReply>& reply) {
@@ -171,11 +186,13 @@ rpc::SharedReply<PullReply> EntrySender::build_reply() {
   if (!sent_entry_) return reply;
   reply.message.set_previous_index(sent_entry_->index);
   reply.message.set_previous_term(to_underlying(sent_entry_->term));
-  if (entries_.empty()) return reply;
-  if (get_record_size(*entries_.front()) > context_.options.fragment_bytes) {
+  if (entries_.empty()) {
+    if (find_next_run() == nullptr) return reply;
+    add_encoded_runs(reply.add_field(PullReply::kRecordsFieldNumber));
+  } else if (get_record_size(*entries_.front()) > context_.options.fragment_bytes) {
     add_slice(reply);
   } else {
-    add_records(reply);
+    add_run(reply.add_field(PullReply::kRecordsFieldNumber), encode_run());
   }
   if (round_trip_ >= context_.options.compression_round_trip) compress_records(reply);
   return reply;

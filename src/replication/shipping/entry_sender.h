@@ -8,6 +8,7 @@
 #include "replication/control/consensus.h"
 #include "replication/shipping/fragment_compression.h"
 #include "replication/shipping/group_commit.h"
+#include "replication/shipping/record_runs.h"
 #include "rpc/shared_reply.h"
 
 namespace waybill::replication {
@@ -18,7 +19,7 @@ namespace waybill::replication {
 class EntrySender {
  public:
   EntrySender(MemberContext& context, Consensus& consensus, std::shared_ptr<Log> log,
-              const GroupCommit& group_commit, std::string follower_name);
+              const GroupCommit& group_commit, RecordRuns& runs, std::string follower_name);
 
   Task<Result<rpc::SharedReply<PullReply>>> serve_pull(const PullRequest& request);
   // Call after GroupCommit has released entries.
@@ -40,7 +41,12 @@ class EntrySender {
   bool is_reply_due() const;
   Task<> read_entries();
   void add_slice(rpc::SharedReply<PullReply>& reply);
-  void add_records(rpc::SharedReply<PullReply>& reply);
+  // Returns null unless entries_ is empty and runs_ continues from sent_entry_, which must be set.
+  const RecordRuns::Run* find_next_run() const;
+  void add_run(rpc::SharedField& field, const RecordRuns::Run& run);
+  void add_encoded_runs(rpc::SharedField& field);
+  // Takes one fragment's entries from entries_.
+  RecordRuns::Run encode_run();
   void compress_records(rpc::SharedReply<PullReply>& reply);
   rpc::SharedReply<PullReply> build_reply();
 
@@ -48,6 +54,7 @@ class EntrySender {
   Consensus& consensus_;
   std::shared_ptr<Log> log_;
   const GroupCommit& group_commit_;
+  RecordRuns& runs_;
   std::string follower_name_;
   std::optional<Error> closing_error_;
 

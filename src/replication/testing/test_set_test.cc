@@ -36,7 +36,7 @@ std::string make_command_key(LogIndex index) {
 
 storage::WriteBatch make_command_batch(const Entry& entry) {
   storage::WriteBatch batch;
-  batch.put(make_command_key(entry.position.index), entry.payload);
+  batch.put(make_command_key(entry.position.index), std::string(entry.payload));
   return batch;
 }
 
@@ -101,7 +101,7 @@ Task<Status> TestMember::apply_command(const Entry& entry) {
   if (entry.payload == rejected_command_) co_return make_error(ErrorCode::bad_value, "rejected");
   LogIndex read_index = 0;
   if (!is_stepped_up_ && entry.payload.starts_with(dependency_prefix) &&
-      absl::SimpleAtoi(entry.payload.substr(dependency_prefix.size()), &read_index)) {
+      absl::SimpleAtoi(std::string(entry.payload.substr(dependency_prefix.size())), &read_index)) {
     const storage::ScanRequest scan{storage::make_prefix_range(make_command_key(read_index))};
     CO_RETURN_IF_ERROR(co_await store_->scan(store_->get_snapshot(), scan));
   }

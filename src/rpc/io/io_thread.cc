@@ -17,7 +17,8 @@ void IoThread::post_to_host(Function function) {
 
 ProxyStream::ProxyStream(IoThread& thread, std::unique_ptr<DetachedStream> socket,
                          std::string peer_address)
-    : Stream(min_referenced_bytes), peer_address_(std::move(peer_address)) {
+    : peer_address_(std::move(peer_address)) {
+  set_min_shared_bytes(min_referenced_bytes);
   set_socket(thread, std::move(socket));
 }
 

@@ -21,6 +21,9 @@ constexpr std::size_t large_transfer_bytes = 128 * kibibyte;
 constexpr std::uint32_t urgent_events = EPOLLIN | EPOLLOUT | EPOLLET;
 // The fields of a typical StreamHandler that every input uses.
 constexpr std::size_t prefetched_handler_bytes = 512;
+// A member's documents are in the CPU's cache, but its many connections' output buffers are not. So
+// the kernel copies a document from where it is stored.
+constexpr std::size_t min_gathered_bytes = kibibyte;
 // A drained output buffer keeps at most this capacity.
 constexpr std::size_t max_idle_buffer_bytes = 256 * kibibyte;
 
@@ -87,6 +90,7 @@ SocketStream::SocketStream(const SocketEnvironment& environment, FileDescriptor 
     : SocketStream(environment, std::move(socket), std::move(peer_address), Channel::internal,
                    nullptr) {
   tls_ = std::move(tls);
+  if (tls_) set_min_shared_bytes(min_shared_output_bytes);
   if (has_buffered_input()) request_delivery();
 }
 
@@ -158,6 +162,7 @@ Task<Status> SocketStream::secure_socket(FileDescriptor socket, TlsContext conte
 void SocketStream::attach_socket(FileDescriptor socket) {
   socket_ = std::move(socket);
   was_connected_ = true;
+  if (is_internal_ && !tls_) set_min_shared_bytes(min_gathered_bytes);
   interest_ = EPOLLIN;
   environment_.loop.add_descriptor(socket_.get(), interest_, *this, is_bulk_);
   if (is_urgent_) environment_.loop.add_urgent_descriptor(socket_.get(), urgent_events, *this);
@@ -237,7 +242,7 @@ Result<std::size_t> SocketStream::write_some(std::string_view bytes) {
 }
 
 Result<std::size_t> SocketStream::write_pieces(std::span<const std::string_view> pieces) {
-  std::vector<iovec> vectors;
+  absl::InlinedVector<iovec, 64> vectors;
   vectors.reserve(pieces.size());
   for (const std::string_view piece : pieces) {
     vectors.push_back({const_cast<char*>(piece.data()), piece.size()});

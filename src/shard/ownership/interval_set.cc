@@ -12,8 +12,20 @@ IntervalSet::Map::const_iterator IntervalSet::find_first_after(std::string_view 
 }
 
 bool IntervalSet::contains(std::string_view key) const {
+  const KeyHead head = make_key_head(key);
+  const auto next = std::ranges::lower_bound(bound_heads_, head);
+  if (next == bound_heads_.end() || *next != head) return (next - bound_heads_.begin()) % 2 == 1;
   const auto found = find_first_after(key);
   return found != max_by_min_.end() && found->first <= key;
+}
+
+void IntervalSet::add_head(std::string_view bound) {
+  const KeyHead head = make_key_head(bound);
+  bound_heads_.insert(std::ranges::upper_bound(bound_heads_, head), head);
+}
+
+void IntervalSet::remove_head(std::string_view bound) {
+  bound_heads_.erase(std::ranges::upper_bound(bound_heads_, make_key_head(bound)) - 1);
 }
 
 bool IntervalSet::contains(const KeyInterval& interval) const {
@@ -75,10 +87,19 @@ void IntervalSet::apply_edit(const Edit& edit) {
   for (const KeyInterval& interval : edit.inserted) insert_stored(interval.min, interval.max);
 }
 
-void IntervalSet::remove_stored(std::string_view min) { max_by_min_.erase(std::string(min)); }
+void IntervalSet::remove_stored(std::string_view min) {
+  const auto stored = max_by_min_.find(min);
+  if (stored == max_by_min_.end()) return;
+  remove_head(stored->second);
+  remove_head(min);
+  max_by_min_.erase(stored);
+}
 
 void IntervalSet::insert_stored(std::string_view min, std::string_view max) {
-  max_by_min_.insert_or_assign(std::string(min), std::string(max));
+  remove_stored(min);
+  max_by_min_.emplace(min, max);
+  add_head(min);
+  add_head(max);
 }
 
 }  // namespace waybill::shard

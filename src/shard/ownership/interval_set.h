@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/key_head.h"
 #include "shard/conversions.h"
 
 namespace waybill::shard {
@@ -41,7 +42,12 @@ class IntervalSet {
   // Returns the first interval whose upper bound is above `key`.
   Map::const_iterator find_first_after(std::string_view key) const;
 
+  void add_head(std::string_view bound);
+  void remove_head(std::string_view bound);
+
   Map max_by_min_;
+  // Of both bounds of each interval, sorted. Every request searches it.
+  std::vector<KeyHead> bound_heads_;
 };
 
 }  // namespace waybill::shard

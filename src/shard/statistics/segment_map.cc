@@ -4,11 +4,28 @@
 
 namespace waybill::shard {
 
-void SegmentMap::add_size(std::string_view key, Size change) {
+SegmentMap::Segment* SegmentMap::find_segment(std::string_view key) {
+  if (index_.search_count++ == segments_.size()) {
+    for (auto& [min, segment] : segments_) {
+      index_.bound_heads.insert(index_.bound_heads.end(),
+                                {make_key_head(min), make_key_head(segment.max)});
+      index_.segments.push_back(&segment);
+    }
+  }
+  const KeyHead head = make_key_head(key);
+  const auto bound = std::ranges::lower_bound(index_.bound_heads, head);
+  if (bound != index_.bound_heads.end() && *bound != head) {
+    const std::size_t position = bound - index_.bound_heads.begin();
+    return position % 2 == 1 ? index_.segments[position / 2] : nullptr;
+  }
   const auto next = segments_.upper_bound(key);
-  if (next == segments_.begin()) return;
+  if (next == segments_.begin()) return nullptr;
   Segment& segment = std::prev(next)->second;
-  if (key < segment.max) segment.size = segment.size + change;
+  return key < segment.max ? &segment : nullptr;
+}
+
+void SegmentMap::add_size(std::string_view key, Size change) {
+  if (Segment* segment = find_segment(key)) segment->size = segment->size + change;
 }
 
 void SegmentMap::insert_segment(const MeasuredInterval& measured, std::int64_t max_bytes) {
@@ -19,18 +36,21 @@ void SegmentMap::insert_segment(const MeasuredInterval& measured, std::int64_t m
 }
 
 void SegmentMap::remove_segments(const KeyInterval& interval) {
+  index_ = {};
   auto first = segments_.upper_bound(interval.min);
   if (first != segments_.begin() && interval.min < std::prev(first)->second.max) --first;
   segments_.erase(first, segments_.lower_bound(interval.max));
 }
 
 void SegmentMap::remove_unowned_segments(const IntervalSet& owned) {
+  index_ = {};
   std::erase_if(segments_, [&](const auto& entry) {
     return !owned.contains(KeyInterval{entry.first, entry.second.max});
   });
 }
 
 void SegmentMap::merge_segments(std::int64_t max_bytes) {
+  index_ = {};
   for (auto left = segments_.begin(); left != segments_.end();) {
     const auto right = std::next(left);
     Segment& segment = left->second;
@@ -101,6 +121,7 @@ void SegmentMap::export_segments(messages::CollectionStatistics& statistics) con
 }
 
 void SegmentMap::import_segments(const messages::CollectionStatistics& statistics) {
+  index_ = {};
   for (const messages::SegmentStatistics& imported : statistics.segments()) {
     const Size size{static_cast<std::int64_t>(imported.document_bytes()),
                     static_cast<std::int64_t>(imported.document_count())};

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/key_head.h"
 #include "messages/shard_administration.pb.h"
 #include "shard/ownership/interval_set.h"
 
@@ -30,6 +31,10 @@ struct MeasuredInterval {
 // writes keep it exact. Owned keys that no segment covers are unmeasured.
 class SegmentMap {
  public:
+  SegmentMap() = default;
+  SegmentMap(SegmentMap&&) = default;
+  SegmentMap& operator=(SegmentMap&&) = default;
+
   // Adds `change` to the segment of `key`, if there is one.
   void add_size(std::string_view key, Size change);
   // Replaces the segments that overlap `measured`. Above `max_bytes` it counts as indivisible.
@@ -61,7 +66,19 @@ class SegmentMap {
     bool is_count_exact = true;
   };
 
+  // Every write searches these, in place of the nodes and keys of segments_.
+  struct SearchIndex {
+    // Of both bounds of each segment.
+    std::vector<KeyHead> bound_heads;
+    std::vector<Segment*> segments;
+    // Searches since the last change. The vectors are empty until these pay for filling them.
+    std::size_t search_count = 0;
+  };
+
+  Segment* find_segment(std::string_view key);
+
   std::map<std::string, Segment, std::less<>> segments_;
+  SearchIndex index_;
 };
 
 }  // namespace waybill::shard

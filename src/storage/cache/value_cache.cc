@@ -81,6 +81,12 @@ bool ValueCache::contains(std::string_view key) const {
   return get_table(hash).find_entry({key, hash}) != nullptr;
 }
 
+Memtable::Hint ValueCache::find_hint(std::string_view key) const {
+  const std::uint64_t hash = compute_checksum(key);
+  const Entry* entry = get_table(hash).find_entry({key, hash});
+  return entry == nullptr || invalidations_->cover_entry(*entry) ? Memtable::Hint() : entry->hint;
+}
+
 Memtable::Hint& ValueCache::put(std::string_view key, Value value) {
   evict_entries(get_entry_bytes(key, value));
   const std::uint64_t hash = compute_checksum(key);

@@ -58,6 +58,8 @@ class ValueCache {
   std::optional<Value> find(std::string_view key);
   // True if the key has an entry, even an invalidated one. Does not count as a use.
   bool contains(std::string_view key) const;
+  // Returns the key's hint, which is empty without a valid entry. Does not count as a use.
+  Memtable::Hint find_hint(std::string_view key) const;
   // Returns the hint that is stored with the key; the reference is valid until the next call.
   Memtable::Hint& put(std::string_view key, Value value);
   void invalidate_key(std::string_view key);

@@ -183,7 +183,7 @@ Memtable Memtable::take_content() {
   Memtable content = *this;
   root_.reset();
   byte_count_ = 0;
-  ++generation_;
+  first_generation_ = ++generation_;
   return content;
 }
 

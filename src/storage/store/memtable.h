@@ -59,6 +59,8 @@ class Memtable {
   // Empties the memtable, which takes milliseconds if no copy remains. For a background thread.
   void free_content(const WriteHints& hints);
 
+  // True if `hint`, which is not empty, is of a put() since the last take_content.
+  bool is_since_emptied(Hint hint) const { return hint.generation >= first_generation_; }
   // The number of put() calls so far that replaced the result of an earlier one.
   std::uint64_t get_overwrite_count() const { return overwrite_count_; }
   // Approximate memory use.
@@ -119,6 +121,7 @@ class Memtable {
   std::uint64_t overwrite_count_ = 0;
   // Records stored in this generation are in no copy, provided that the root is not shared.
   std::uint64_t generation_ = 1;
+  std::uint64_t first_generation_ = 1;
 };
 
 }  // namespace waybill::storage

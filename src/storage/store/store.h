@@ -127,7 +127,9 @@ class Store {
   bool has_cache_entry(std::string_view key) const { return cache_.contains(key); }
   // True if the key has changed since the last write-back began.
   bool is_in_active_memtable(std::string_view key) const {
-    return state_.active_.find(key).has_value();
+    const Memtable::Hint hint = cache_.find_hint(key);
+    return hint.record != nullptr ? state_.active_.is_since_emptied(hint)
+                                  : state_.active_.find(key).has_value();
   }
   // Load the cached values of a batch of keys into the CPU's cache. See ValueCache.
   void queue_prefetch(std::string_view key, PrefetchTarget target = PrefetchTarget::value) {
