@@ -87,7 +87,7 @@ TEST(StreamTest, KeepsTheOrderOfSharedAndCopiedOutput) {
   }
   EXPECT_EQ(stream.get_unsent_bytes(), expected_output.size());
 
-  const std::vector<std::string_view> pieces = stream.list_pending_output(0);
+  const auto pieces = stream.list_pending_output(0);
   EXPECT_LT(pieces.size(), IOV_MAX);
   EXPECT_EQ(static_cast<const void*>(pieces[0].data()), first_bytes->data());
 

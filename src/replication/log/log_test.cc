@@ -162,7 +162,7 @@ TEST_P(LogTest, TrimsToItsWindowAndNeverResurrectsRecycledRecords) {
   EXPECT_GT(world_.get_probe_count("log_segment_recycled"), 0);
   EXPECT_EQ(runtime_->run_task(log_->read_entries(1, 10, 100)).error().code,
             ErrorCode::log_trimmed);
-  ASSERT_TRUE(restart(make_entry(990, 1).position).ok());
+  ASSERT_TRUE(restart(make_entry(990, 1)->position).ok());
   EXPECT_EQ(log_->get_last_index(), 1000);
   expect_intact_entries();
 }
@@ -183,7 +183,7 @@ TEST_P(LogTest, RecyclesASegmentThatWasNotPrewritten) {
   const LogIndex last_index = log_->get_last_index() + 2000;
   append_entries(log_->get_last_index() + 1, last_index, 1);
   wait_for_sync();
-  ASSERT_TRUE(restart(make_entry(last_index - 10, 1).position).ok());
+  ASSERT_TRUE(restart(make_entry(last_index - 10, 1)->position).ok());
   EXPECT_EQ(log_->get_last_index(), last_index);
   expect_intact_entries();
 }
@@ -221,7 +221,7 @@ TEST_P(LogTest, WaitsForDiskSpaceAndLosesNoEntry) {
   wait_for_sync();
   EXPECT_EQ(log_->find_space_error(), nullptr);
   ASSERT_TRUE(restart().ok());
-  EXPECT_EQ(log_->get_last_position(), make_entry(50, 2).position);
+  EXPECT_EQ(log_->get_last_position(), make_entry(50, 2)->position);
   expect_intact_entries();
 }
 
@@ -242,7 +242,7 @@ TEST_P(LogTest, DamageKeepsTheRunThatContinuesTheStore) {
   wait_for_sync();
   get_disk().corrupt_byte("/data/log/00000000000000000001.segment", 1000);
   const auto image = get_disk().capture_image("/data");
-  ASSERT_TRUE(restart(make_entry(40, 1).position).ok());
+  ASSERT_TRUE(restart(make_entry(40, 1)->position).ok());
   EXPECT_EQ(log_->get_last_index(), 60);
   expect_intact_entries();
 
@@ -279,9 +279,9 @@ TEST_P(LogTest, AnyDamagedByteOfTheLastBatchLeavesItsLastEntryKnown) {
   const auto image = get_disk().capture_image("/data");
   ASSERT_TRUE(restart().ok());
   EXPECT_EQ(log_->get_last_tail_entry().index, 0);
-  const std::size_t begin = segment_header_bytes + get_record_size(make_entry(1, 1));
+  const std::size_t begin = segment_header_bytes + get_record_size(*make_entry(1, 1));
   const std::size_t end =
-      begin + get_record_size(make_entry(2, 1)) + get_record_size(make_entry(3, 1));
+      begin + get_record_size(*make_entry(2, 1)) + get_record_size(*make_entry(3, 1));
   for (std::size_t offset = begin; offset < end; ++offset) {
     get_disk().restore_image("/data", image);
     get_disk().corrupt_byte("/data/log/00000000000000000001.segment", offset);
@@ -295,8 +295,8 @@ TEST_P(LogTest, LogThatDoesNotContinueTheStoreIsDiscarded) {
   ASSERT_TRUE(restart().ok());
   append_entries(1, 20, 1);
   wait_for_sync();
-  ASSERT_TRUE(restart(make_entry(10, 2).position).ok());
-  EXPECT_EQ(log_->get_last_position(), make_entry(10, 2).position);
+  ASSERT_TRUE(restart(make_entry(10, 2)->position).ok());
+  EXPECT_EQ(log_->get_last_position(), make_entry(10, 2)->position);
   EXPECT_EQ(log_->get_file_bytes_after(0), 0);
 }
 
@@ -311,7 +311,7 @@ TEST_P(LogTest, UnknownFormatVersionIsRefused) {
 TEST(TermIndexTest, FindsTheLastMatchingIndex) {
   TermIndex term_index({4, Term{1}});
   for (const auto& [index, term] : {std::pair{5, 1}, {6, 3}, {7, 3}}) {
-    term_index.append_record({make_entry(index, term).position});
+    term_index.append_record({make_entry(index, term)->position});
   }
   const auto find_match = [&](std::vector<EntryId> ends) {
     return term_index.find_last_match(ends);

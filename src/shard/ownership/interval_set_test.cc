@@ -10,7 +10,11 @@ namespace {
 
 constexpr int key_count = 12;
 
-std::string make_key(int index) { return {static_cast<char>('a' + index)}; }
+// Pairs of keys share their first 16 bytes, or differ only by a trailing zero.
+std::string make_key(int index) {
+  const int pair = index / 2;
+  return std::string(pair % 2 == 0 ? 1 : 16, static_cast<char>('a' + pair)).append(index % 2, '\0');
+}
 
 RC_GTEST_PROP(IntervalSetTest, AgreesWithBitset, ()) {
   IntervalSet set;

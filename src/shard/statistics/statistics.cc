@@ -200,7 +200,7 @@ Task<Status> Statistics::load_usage(const Collection& collection) {
   }
   const Measurement measurement = *std::exchange(measurement_, std::nullopt);
   CO_RETURN_IF_ERROR(status);
-  CO_RETURN_IF_ERROR(usage);
+  if (!usage.ok()) co_return usage.error();
   if (measurement.is_void) co_return Status();
   for (const auto& [index, key, change] : measurement.changes) {
     if (index > measurement.snapshot_index) usage->segments.add_size(key, change);

@@ -392,10 +392,12 @@ rpc::CallTask write_documents(WriteCall& call, WriteContext& context) {
   RequestGate::Permit permit;
   CO_RETURN_IF_ERROR(co_await context.request_gate.admit_request(call.get_request(), permit));
   CO_RETURN_IF_ERROR(validate_request(call.get_request()));
-  co_await context.write_queue.wait_for_turn(call);
+  std::optional<WriteQueue::Turn> turn(std::in_place, context.write_queue, call);
+  co_await *turn;
   StatementBatch batch(context, call);
   Status status;
   while (status.ok() && batch.should_continue()) status = co_await batch.execute_next();
+  turn.reset();
   co_return batch.finish_reply(co_await batch.wait_for_commit(std::move(status)));
 }
 

@@ -17,10 +17,17 @@ constexpr std::size_t slice_count = 8;
 
 }  // namespace
 
+WriteQueue::Turn::~Turn() {
+  if (!is_linked()) return;
+  unlink();
+  if (queue_.started_turns_.empty()) queue_.turns_ended_.notify_one();
+}
+
 WriteQueue::WriteQueue(Runtime& runtime, LogContext& context)
     : runtime_(runtime),
       context_(context),
       queue_full_(runtime),
+      turns_ended_(runtime),
       tasks_(runtime, WorkClass::point) {}
 
 // A write that is refused, or that waits for the disk, must learn so while its batch is far.
@@ -62,8 +69,9 @@ void WriteQueue::run_slice() {
   }
   context_.store.run_prefetches();
   for (std::size_t count = 0; count < slice_count && !turns_.empty(); ++count) {
-    const Waiter& waiter = turns_.front();
+    Waiter& waiter = turns_.front();
     turns_.pop_front();
+    started_turns_.push_back(waiter);
     runtime_.get_scheduler().run_inline(waiter.handle, waiter.context);
   }
 }
@@ -76,6 +84,12 @@ Task<> WriteQueue::drain_queue() {
     // The tick's reads start their quorum exchange first, and are answered between two slices.
     co_await yield(runtime_);
     run_slice();
+  }
+  // An insert or a new session may have to read the disk. The next batch would be far too late.
+  if (!started_turns_.empty()) {
+    WAYBILL_PROBE(runtime_, "shard_batch_awaited_queued_write");
+    co_await turns_ended_.wait(runtime_.get_deadline_after(runtime_.get_pacer().get_period()));
+    started_turns_.clear();
   }
   is_draining_ = false;
   queued_count_ = 0;

@@ -15,9 +15,14 @@ namespace waybill::shard {
 // journal/shard_point_path.md.
 class WriteQueue {
  public:
+  // Await it once before the write, which has then checked nothing yet. It does not suspend unless
+  // the write will reach the next log batch all the same. Destroy it once the write is appended.
   class [[nodiscard]] Turn : Waiter {
    public:
     Turn(WriteQueue& queue, const WriteCall& call) : queue_(queue), call_(call) {}
+    Turn(const Turn&) = delete;
+    Turn& operator=(const Turn&) = delete;
+    ~Turn();
 
     bool await_ready() const { return !queue_.should_queue(call_); }
     void await_suspend(std::coroutine_handle<> awaiting) { queue_.add_turn(*this, awaiting); }
@@ -33,9 +38,6 @@ class WriteQueue {
   // `context` is not used during construction.
   WriteQueue(Runtime& runtime, LogContext& context);
 
-  // Does not suspend unless the write of `call` will reach the next log batch all the same. It has
-  // checked nothing when it resumes.
-  Turn wait_for_turn(const WriteCall& call) { return {*this, call}; }
   // True if the next writes are unlikely to run at once.
   bool is_collecting() const { return queued_count_ > 0 && !is_draining_; }
 
@@ -47,12 +49,14 @@ class WriteQueue {
 
   Runtime& runtime_;
   LogContext& context_;
-  // Each is a Turn.
+  // The elements of both are Turns.
   WaiterList turns_;
+  WaiterList started_turns_;
   // Since the last drain, including cancelled ones.
   std::size_t queued_count_ = 0;
   bool is_draining_ = false;
   Condition queue_full_;
+  Condition turns_ended_;
   TaskGroup tasks_;
 };
 
