@@ -58,6 +58,15 @@ Task<Result<ShardCatalog>> read_shard_catalog(const Context& context,
   co_return catalog;
 }
 
+// A backup lists the members that the shard had at its time.
+Error suggest_current_members(Error error, const std::string& shard_name) {
+  error.message += fmt::format(
+      ". If spares have replaced the members of {0}, name every shard's current members, as in "
+      "--shard {0}/HOST:PORT,...",
+      shard_name);
+  return error;
+}
+
 // Reads the catalogs, and changes nothing on the shards. Leaves out removed shards, with a notice.
 Task<Result<ShardCatalogs>> discover_shards(const Context& context,
                                             const messages::RecoverCatalogRequest& request,
@@ -66,11 +75,13 @@ Task<Result<ShardCatalogs>> discover_shards(const Context& context,
   std::set<std::string> names(request.discarded_names().begin(), request.discarded_names().end());
   for (const messages::AddShardRequest& shard : request.shards()) {
     if (!names.insert(shard.name()).second) continue;
-    CO_ASSIGN_OR_RETURN(replication::ReplicaSet discovered,
-                        co_await context.shards.discover_replica_set(shard));
-    discovered.clear_id();
-    CO_ASSIGN_OR_RETURN(shards.emplace_back(),
-                        co_await read_shard_catalog(context, std::move(discovered), 0));
+    Result<replication::ReplicaSet> discovered =
+        co_await context.shards.discover_replica_set(shard);
+    if (!discovered.ok()) co_return suggest_current_members(discovered.error(), shard.name());
+    discovered->clear_id();
+    Result<ShardCatalog> catalog = co_await read_shard_catalog(context, *std::move(discovered), 0);
+    if (!catalog.ok()) co_return suggest_current_members(catalog.error(), shard.name());
+    shards.push_back(*std::move(catalog));
     if (shards.back().config_set_id() == messages::retired_config_set_id) {
       co_return make_error(ErrorCode::illegal_operation,
                            "reset-shard has replaced {} with id={:016x}; name its successor",

@@ -25,6 +25,11 @@ constexpr Duration max_round_interval = 1s;
 constexpr Duration spare_lifetime = 3s;
 // Every change of the catalog logs the list. An earlier member learns its removal from its peers.
 constexpr int max_retired_member_count = 64;
+// Also with a short dead_member_timeout, a checkpoint's creation may take this long.
+constexpr Duration min_stall_timeout = 30s;
+// Per dead member. The cause of further stalls is likely to be in the set, and must not use up the
+// spares.
+constexpr int max_stalled_spare_count = 2;
 constexpr const char* spare_metric = "waybill_spares";
 constexpr const char* dead_member_metric = "waybill_dead_members";
 
@@ -221,7 +226,7 @@ Task<> MemberSupervisor::run_round() {
   const std::size_t running_count = catalog.cluster.replacements().size();
   const bool has_spares = !spares.empty();
   ReplacementPlan plan =
-      plan_replacements(sets, std::move(spares), max_count - std::min(max_count, running_count));
+      plan_replacements(sets, spares, max_count - std::min(max_count, running_count));
   for (const std::string& name : plan.outage_member_names) {
     if (find_replacement_by_spare(catalog, name) == nullptr) term_.absence_times.erase(name);
   }
@@ -229,8 +234,11 @@ Task<> MemberSupervisor::run_round() {
   if (!has_spares && catalog.cluster.retired_members().empty()) plan.obstacles.clear();
   term_.obstacles = std::move(plan.obstacles);
   publish_metrics(sets);
-  for (const Replacement& running : catalog.cluster.replacements())
-    tasks.spawn(advance_replacement(running));
+  for (const Replacement& running : catalog.cluster.replacements()) {
+    const auto set = std::ranges::find(sets, running.set_name(), &SurveyedSet::name);
+    tasks.spawn(advance_replacement(
+        running, set != sets.end() && can_replace(*set, running.dead_member_name(), spares)));
+  }
   for (Replacement& started : plan.replacements) tasks.spawn(start_replacement(std::move(started)));
   co_await tasks.wait_until_empty();
 }
@@ -290,7 +298,7 @@ Task<> MemberSupervisor::start_replacement(Replacement replacement) {
               replacement.set_name(), replacement.dead_member_name(), spare_name);
 }
 
-Task<> MemberSupervisor::advance_replacement(Replacement replacement) {
+Task<> MemberSupervisor::advance_replacement(Replacement replacement, bool has_other_spare) {
   const ShardMember& spare = replacement.spare();
   const auto found = term_.survey.find(replacement.set_name());
   // The shard has been removed or reset.
@@ -302,20 +310,42 @@ Task<> MemberSupervisor::advance_replacement(Replacement replacement) {
   const Result<replication::MemberStatus> status = co_await context_.shards.get_member_status(peer);
   const bool is_running = status.ok() && status->replica_set().name() == members.name();
   const bool is_dead = record_absence(spare.name(), !is_running);
+  if (!survey.primary || !is_running) term_.spare_progress.erase(spare.name());
   if (!survey.primary) co_return;
   // A promoted spare stays, also if it has died: it is then replaced in its turn.
   const bool is_promoted = replication::is_voter(members, spare.name());
   const bool is_superseded = find_member(members, replacement.dead_member_name()) == nullptr ||
                              replication::count_voters(members) > replication::expected_voter_count;
-  const bool is_abandoned = !is_promoted && (is_dead || is_superseded);
+  const bool is_stalled =
+      !is_promoted && is_running && check_stall(replacement, *status, has_other_spare);
+  const bool is_abandoned = !is_promoted && (is_dead || is_superseded || is_stalled);
   if (!is_promoted && !is_abandoned && !is_running) co_return;
   const std::string& removed_name = is_abandoned ? spare.name() : replacement.dead_member_name();
   const Result<ReplicaSet> changed =
       co_await change_members(survey, is_abandoned ? nullptr : &spare, removed_name);
+  if (changed.ok() && is_stalled) ++term_.stalled_spare_counts[replacement.dead_member_name()];
   if (changed.ok()) co_return co_await end_replacement(replacement, *changed, removed_name);
   if (!is_internal_code(changed.error().code))
     term_.obstacles.push_back(fmt::format("{} cannot replace {}: {}", spare.name(),
                                           replacement.dead_member_name(), changed.error().message));
+}
+
+bool MemberSupervisor::check_stall(const Replacement& replacement,
+                                   const replication::MemberStatus& status, bool has_other_spare) {
+  const MonotonicTime now = context_.runtime.get_monotonic_time();
+  SpareProgress& progress = term_.spare_progress.try_emplace(status.name(), now).first->second;
+  progress.observe_status(status, term_.survey.at(replacement.set_name()).primary->commit_index(),
+                          now);
+  if (!progress.is_stalled(std::max(context_.options.dead_member_timeout, min_stall_timeout), now))
+    return false;
+  if (has_other_spare &&
+      term_.stalled_spare_counts[replacement.dead_member_name()] < max_stalled_spare_count) {
+    return true;
+  }
+  term_.obstacles.push_back(
+      fmt::format("{} does not catch up with {}; see its log, or stop it to use another spare",
+                  status.name(), replacement.set_name()));
+  return false;
 }
 
 Task<Result<ReplicaSet>> MemberSupervisor::change_members(const SetSurvey& survey,
@@ -364,6 +394,8 @@ Task<> MemberSupervisor::end_replacement(const Replacement& replacement, const R
     return change;
   });
   term_.absence_times.erase(retired_name);
+  term_.stalled_spare_counts.erase(retired_name);
+  term_.spare_progress.erase(spare_name);
   if (retired_name == spare_name) {
     WAYBILL_LOG(context_.runtime, warning, "replacement_abandoned", "set={} spare={}",
                 replacement.set_name(), spare_name);

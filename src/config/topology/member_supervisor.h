@@ -6,6 +6,7 @@
 
 #include "config/topology/member_survey.h"
 #include "config/topology/replacement_policy.h"
+#include "config/topology/spare_progress.h"
 #include "messages/spare_methods.h"
 
 namespace waybill::config {
@@ -16,6 +17,8 @@ namespace waybill::config {
 // 2. The spare stores that, and starts as an empty member of the set.
 // 3. The set's primary adds it, waits until it has caught up, and removes the dead member.
 // 4. One change logs the new members and the retirement, and deletes the Replacement.
+//
+// A spare that dies or stalls before its promotion is retired, and another one starts.
 //
 // Every step is idempotent, and follows from the catalog and the set's membership. So a new config
 // primary continues a replacement. It needs a primary of the set, and so never gives up a write.
@@ -38,6 +41,10 @@ class MemberSupervisor {
     std::map<std::string, Spare> spares;
     // By name: since when a member, or the spare of a Replacement, has answered nobody.
     std::map<std::string, MonotonicTime> absence_times;
+    // By the name of a Replacement's spare, while it runs and its set has a primary.
+    std::map<std::string, SpareProgress> spare_progress;
+    // By the name of the dead member.
+    std::map<std::string, int> stalled_spare_counts;
     ClusterSurvey survey;
     std::vector<std::string> obstacles;
   };
@@ -57,7 +64,10 @@ class MemberSupervisor {
   bool record_absence(const std::string& name, bool is_absent);
   SurveyedSet assess_set(const SetSurvey& survey);
   Task<> start_replacement(messages::Replacement replacement);
-  Task<> advance_replacement(messages::Replacement replacement);
+  Task<> advance_replacement(messages::Replacement replacement, bool has_other_spare);
+  // Returns whether to retire the replacement's running spare, which has `status`, as stalled.
+  bool check_stall(const messages::Replacement& replacement,
+                   const replication::MemberStatus& status, bool has_other_spare);
   // Returns the membership without `removed_name`, or fails while that is unfinished.
   Task<Result<replication::ReplicaSet>> change_members(const SetSurvey& survey,
                                                        const messages::ShardMember* added,

@@ -82,6 +82,13 @@ std::optional<ShardMember> take_spare(const SurveyedSet& set, const ShardMember&
 
 }  // namespace
 
+bool can_replace(const SurveyedSet& set, const std::string& dead_name,
+                 std::vector<ShardMember> spares) {
+  const auto dead = std::ranges::find_if(
+      set.members, [&](const SurveyedMember& member) { return member.node.name() == dead_name; });
+  return dead != set.members.end() && take_spare(set, dead->node, spares);
+}
+
 ReplacementPlan plan_replacements(const std::vector<SurveyedSet>& sets,
                                   std::vector<ShardMember> spares, std::size_t max_count) {
   ReplacementPlan plan;

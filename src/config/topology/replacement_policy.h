@@ -39,6 +39,10 @@ struct ReplacementPlan {
   std::vector<std::string> obstacles;
 };
 
+// True if plan_replacements could choose one of `spares` for that member of `set`.
+bool can_replace(const SurveyedSet& set, const std::string& dead_name,
+                 std::vector<messages::ShardMember> spares);
+
 // Starts at most `max_count` replacements, one per set and in the order of `sets`. `spares` have
 // answered and have no assignment.
 ReplacementPlan plan_replacements(const std::vector<SurveyedSet>& sets,

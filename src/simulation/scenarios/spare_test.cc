@@ -125,6 +125,35 @@ TEST_F(SpareScenario, DeadLearnerIsGivenUpForAnotherSpare) {
   EXPECT_EQ(list_spares().spares_size(), spare_count - 1);
 }
 
+TEST_F(SpareScenario, StalledSpareIsGivenUpForAnother) {
+  intercept_requests(replication::pull_method.id, MessageAction::drop, "spare-0");
+  Process& dead = *get_followers("shard0")[0];
+  dead.kill();
+  const Process& stalled = wait_for_fourth_member("shard0", false);
+  ASSERT_EQ(stalled.get_name(), "spare-0");
+  world_.run_for(25s);
+  EXPECT_EQ(list_spares().spares_size(), spare_count - 1);
+  wait_for_replacement(dead);
+  EXPECT_TRUE(replication::is_voter(get_members("shard0"), "spare-1"));
+  wait_until("it is retired", [&] { return stalled.get_status().state() == "retired"; });
+}
+
+TEST_F(SpareScenario, StallsDoNotUseUpTheSpares) {
+  std::vector<MessageRule*> pulls;
+  for (int index = 0; index < spare_count; ++index) {
+    pulls.push_back(&intercept_requests(replication::pull_method.id, MessageAction::drop,
+                                        fmt::format("spare-{}", index)));
+  }
+  Process& dead = *get_followers("shard0")[0];
+  dead.kill();
+  world_.run_for(150s);
+  EXPECT_EQ(list_spares().spares_size(), spare_count - 3);
+  EXPECT_THAT(list_spares().obstacles(),
+              testing::ElementsAre(testing::HasSubstr("spare-2 does not catch up with shard0")));
+  for (MessageRule* rule : pulls) rule->release();
+  wait_for_replacement(dead);
+}
+
 TEST_F(SpareScenario, FormerSpareThatLosesItsDiskResumesItsRole) {
   for (const char* set_name : {"shard0", "config"}) {
     Process& dead = *get_followers(set_name)[0];
