@@ -28,6 +28,9 @@ class Logger {
     sink_ = std::move(sink);
   }
 
+  // Requires a sink.
+  LogLevel& get_minimum_level() { return minimum_level_; }
+
   bool is_enabled(LogLevel level) const { return level >= minimum_level_; }
 
   void write_record(LogLevel level, std::string_view event, std::string_view message) const {

@@ -71,6 +71,7 @@ void register_cluster_commands(CLI::App& app, int& exit_code) {
   register_repair_commands(commands);
   register_accept_loss_command(commands);
   register_zone_commands(commands);
+  register_set_command(commands);
 }
 
 }  // namespace waybill::cli

@@ -18,6 +18,7 @@ struct ClusterArguments {
   cluster::StartOptions start;
   std::string name;
   std::vector<std::string> names;
+  std::vector<std::string> unset_names;
   std::vector<std::string> failure_domains;
   std::string replacement;
   std::string successor_name;
@@ -71,5 +72,6 @@ void register_status_command(ClusterCommands& commands);
 void register_repair_commands(ClusterCommands& commands);
 void register_accept_loss_command(ClusterCommands& commands);
 void register_zone_commands(ClusterCommands& commands);
+void register_set_command(ClusterCommands& commands);
 
 }  // namespace waybill::cli

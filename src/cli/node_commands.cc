@@ -66,11 +66,15 @@ void register_role_command(CLI::App& app, int& exit_code, Role role,
 
 Status print_settings() {
   ASSIGN_OR_RETURN(node::Settings defaults, load_settings(Role::shard, {}));
+  const std::vector<node::Setting> changeable =
+      node::list_changeable_settings(node::get_all_options(defaults));
   for (const auto list_settings : {node::list_identity_settings, node::list_tuning_settings}) {
     for (const node::Setting& setting : list_settings(defaults)) {
       const std::string value = node::format_setting(setting);
-      fmt::print("{}{}{}\n    {}\n", setting.name, value.empty() ? "" : " = ", value,
-                 setting.description);
+      const bool is_changeable =
+          std::ranges::count(changeable, setting.name, &node::Setting::name) > 0;
+      fmt::print("{}{}{}\n    {}{}\n", setting.name, value.empty() ? "" : " = ", value,
+                 setting.description, is_changeable ? " ['cluster set' can change it]" : "");
     }
   }
   return {};

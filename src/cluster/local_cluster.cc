@@ -14,6 +14,7 @@
 #include "cluster/host_limits.h"
 #include "cluster/process.h"
 #include "cluster/supervisor.h"
+#include "node/settings_report.h"
 #include "node/spare_report.h"
 #include "replication/membership.h"
 #include "runtime/real/posix_file_system.h"

@@ -80,6 +80,11 @@ std::string format_status_table(DocumentView status) {
   std::string text;
   for (const std::string& line : lines) text += boost::trim_right_copy(line) + '\n';
   text += format_cluster_line(status);
+  const ValueView differences = status.get("setting_differences");
+  for (const auto& [index, difference] :
+       differences.is_array() ? differences.as_document() : DocumentView()) {
+    text += fmt::format("differs: {}\n", format_cell(difference));
+  }
   for (const std::string& warning : list_problems(status, "warning")) {
     text += fmt::format("warning: {}\n", warning);
   }

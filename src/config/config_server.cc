@@ -19,6 +19,7 @@
 #include "config/topology/commit_witness.h"
 #include "config/topology/member_supervisor.h"
 #include "config/topology/membership_monitor.h"
+#include "config/topology/settings_publisher.h"
 
 namespace waybill::config {
 namespace {
@@ -63,6 +64,7 @@ struct ConfigServer::Components {
         relay(runtime, server, log),
         witness(context, server, relay),
         supervisor(context, server),
+        settings(context, server),
         commands(context, server, balancer_round_count) {
     register_lifecycle_handlers(context, server);
   }
@@ -89,6 +91,7 @@ struct ConfigServer::Components {
   RouterRelay relay;
   CommitWitness witness;
   MemberSupervisor supervisor;
+  SettingsPublisher settings;
   CommandService commands;
   std::optional<PrimaryTasks> primary_tasks;
 };
@@ -101,6 +104,8 @@ ConfigServer::ConfigServer(Runtime& runtime, Options options, rpc::Server& serve
 ConfigServer::~ConfigServer() = default;
 
 Task<Status> ConfigServer::start() { return get_replica().start(); }
+
+Options& ConfigServer::get_options() { return components_->options; }
 
 replication::Replica& ConfigServer::get_replica() { return components_->log.get_replica(); }
 

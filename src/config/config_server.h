@@ -24,6 +24,8 @@ class ConfigServer {
   Task<Status> start();
 
   replication::Replica& get_replica();
+  // Only the fields of node::list_changeable_settings may be changed.
+  Options& get_options();
 
  private:
   struct Components;

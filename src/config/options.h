@@ -9,7 +9,22 @@
 
 namespace waybill::config {
 
+// The times of day in [start, end), in UTC. It includes midnight if `end` precedes `start`, and
+// the whole day if they are equal.
+struct DailyWindow {
+  bool contains(WallTime time) const {
+    const Duration time_of_day = time.time_since_epoch() % 24h;
+    return start < end ? time_of_day >= start && time_of_day < end
+                       : time_of_day >= start || time_of_day < end;
+  }
+
+  std::chrono::minutes start{};
+  std::chrono::minutes end{};
+};
+
 struct BalancerOptions {
+  // Outside it, only the ranges of draining shards move.
+  DailyWindow window;
   // The state of a new cluster; balancerStart and balancerStop change it afterwards.
   bool is_initially_enabled = true;
   // Pause between rounds, and after a round that found nothing to do.

@@ -2,10 +2,12 @@
 
 #include "messages/config_methods.h"
 #include "messages/router_relay_methods.h"
+#include "messages/settings_methods.h"
 #include "messages/shard_record.h"
 #include "messages/spare_methods.h"
 #include "node/cluster_problems.h"
 #include "node/settings.h"
+#include "node/settings_report.h"
 #include "node/spare_report.h"
 
 namespace waybill::node {
@@ -34,18 +36,30 @@ Task<Result<messages::ListShardsReply>> ClusterObserver::list_shards() {
   co_return reply;
 }
 
-Task<messages::ListSparesReply> ClusterObserver::list_spares(
-    const std::vector<MemberReport>& reports) {
+template <typename Request, typename Reply>
+Task<Reply> ClusterObserver::ask_config_primary(rpc::Method<Request, Reply> method,
+                                                const std::vector<MemberReport>& reports) {
+  const Request request;
   for (const MemberReport& report : reports) {
     if (report.set_name != config_set_name || !report.status.ok() ||
         report.status->state() != "primary") {
       continue;
     }
-    auto reply = co_await client_.call(messages::spare_methods::list_spares, report.peer, {},
+    auto reply = co_await client_.call(method, report.peer, request,
                                        runtime_.get_deadline_after(status_timeout));
     if (reply.ok()) co_return *std::move(reply);
   }
-  co_return messages::ListSparesReply();
+  co_return Reply();
+}
+
+Task<messages::ListSparesReply> ClusterObserver::list_spares(
+    const std::vector<MemberReport>& reports) {
+  return ask_config_primary(messages::spare_methods::list_spares, reports);
+}
+
+Task<messages::ListSettingsReply> ClusterObserver::list_settings(
+    const std::vector<MemberReport>& reports) {
+  return ask_config_primary(messages::settings_methods::list_settings, reports);
 }
 
 Task<std::string> ClusterObserver::describe_members() {
@@ -65,10 +79,12 @@ Task<std::string> ClusterObserver::describe_members() {
   }
 
   const messages::ListSparesReply spares = co_await list_spares(reports);
+  const messages::ListSettingsReply settings = co_await list_settings(reports);
 
   document::Builder builder;
   builder.append_string("cluster_id", client_.get_identity().cluster_id);
   append_cluster_fields(builder, reports);
+  append_settings(builder, settings);
   std::vector<Problem> problems =
       find_problems(reports, known_shards_.config_set_id() != 0 ? &known_shards_ : nullptr);
   if (!shards.ok()) {

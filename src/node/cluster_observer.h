@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "messages/config.pb.h"
+#include "messages/settings.pb.h"
 #include "messages/spares.pb.h"
 #include "node/member_report.h"
 #include "replication/replica_set_client.h"
@@ -26,6 +27,8 @@ class ClusterObserver {
   Task<std::string> describe_members();
   // Asks the config primary among `reports`. Returns an empty list if none answers.
   Task<messages::ListSparesReply> list_spares(const std::vector<MemberReport>& reports);
+  // Likewise.
+  Task<messages::ListSettingsReply> list_settings(const std::vector<MemberReport>& reports);
   // Returns the routers that have lately polled a config member, and whether each answers.
   Task<Result<std::map<std::string, bool>>> list_routers();
   // Returns them as `routers` in a BSON document.
@@ -34,6 +37,10 @@ class ClusterObserver {
   replication::ReplicaSetClient& get_config_client() { return config_client_; }
 
  private:
+  template <typename Request, typename Reply>
+  Task<Reply> ask_config_primary(rpc::Method<Request, Reply> method,
+                                 const std::vector<MemberReport>& reports);
+
   Runtime& runtime_;
   rpc::Client& client_;
   replication::ReplicaSetClient config_client_;

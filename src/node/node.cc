@@ -8,6 +8,7 @@
 #include "node/clock_monitor.h"
 #include "node/cluster_follower.h"
 #include "node/monitor.h"
+#include "node/settings_follower.h"
 #include "node/spare.h"
 #include "node/version.h"
 #include "replication/log/log_check.h"
@@ -56,6 +57,7 @@ Status Node::start_role() {
     tasks_.spawn(run_spare());
   } else {
     start_clock_monitor();
+    RETURN_IF_ERROR(start_settings_follower());
   }
   if (is_member) {
     tasks_.spawn(watch_retirement(runtime_, identity_, monitor_->get_observer().get_config_client(),
@@ -187,6 +189,18 @@ void Node::start_clock_monitor() {
                                     : replica_->get_replica_set();
                    }),
                WorkClass::control);
+}
+
+Status Node::start_settings_follower() {
+  RunningOptions options{.log_level = &runtime_.get_logger().get_minimum_level()};
+  if (replica_ != nullptr) options.replication = &replica_->get_options();
+  if (shard_server_) options.shard = &shard_server_->get_options();
+  if (config_server_) options.config = &config_server_->get_options();
+  if (router_) options.router = &router_->get_options();
+  ASSIGN_OR_RETURN(settings_follower_, SettingsFollower::create(runtime_, settings_, options));
+  tasks_.spawn(
+      settings_follower_->run_polls(*client_, monitor_->get_observer().get_config_client()));
+  return {};
 }
 
 replication::Options Node::make_replication_options() const {

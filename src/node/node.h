@@ -33,6 +33,7 @@ class Store;
 namespace waybill::node {
 
 class Monitor;
+class SettingsFollower;
 
 // One role wired onto a runtime. Destroying it stops the node at once, as a crash would.
 class Node {
@@ -67,6 +68,7 @@ class Node {
   Task<Result<replication::ReplicaSet>> locate_config();
   Task<Result<replication::Registration>> read_registration(Duration timeout);
   void start_clock_monitor();
+  Status start_settings_follower();
   replication::Options make_replication_options() const;
   Task<Result<messages::NodeStatus>> describe_node();
   Task<> await_recovery(Task<Status> recovery);
@@ -87,6 +89,7 @@ class Node {
   std::unique_ptr<shard::ShardServer> shard_server_;
   std::unique_ptr<config::ConfigServer> config_server_;
   replication::Replica* replica_ = nullptr;
+  std::unique_ptr<SettingsFollower> settings_follower_;
   bool is_registered_spare_ = false;
   bool is_stopping_ = false;
   TaskGroup tasks_;

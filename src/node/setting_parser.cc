@@ -33,6 +33,15 @@ std::optional<Number> parse_number(std::string_view text) {
   return number;
 }
 
+// Parses "HH:MM".
+std::optional<std::chrono::minutes> parse_time_of_day(std::string_view text) {
+  if (text.size() != 5 || text[2] != ':') return std::nullopt;
+  const auto hours = parse_number<unsigned>(text.substr(0, 2));
+  const auto minutes = parse_number<unsigned>(text.substr(3));
+  if (!hours || !minutes || *hours >= 24 || *minutes >= 60) return std::nullopt;
+  return std::chrono::minutes(*hours * 60 + *minutes);
+}
+
 // Parses `text` into a field, which keeps its value on failure.
 struct FieldParser {
   const Setting& setting;
@@ -138,6 +147,20 @@ struct FieldParser {
     ASSIGN_OR_RETURN(*field, parse_members(text));
     return {};
   }
+
+  Status operator()(config::DailyWindow* field) const {
+    config::DailyWindow window;
+    if (!text.empty()) {
+      const std::size_t separator = text.find('-');
+      const auto start = parse_time_of_day(text.substr(0, separator));
+      const auto end = parse_time_of_day(text.substr(separator + 1));
+      if (!start || !end || *start == *end)
+        return make_value_error("two different times as HH:MM-HH:MM", text);
+      window = {*start, *end};
+    }
+    *field = window;
+    return {};
+  }
 };
 
 struct FieldFormatter {
@@ -156,6 +179,12 @@ struct FieldFormatter {
       }
     }
     return fmt::to_string(*field.value);
+  }
+
+  std::string operator()(config::DailyWindow* field) const {
+    if (field->start == field->end) return {};
+    return fmt::format("{:02}:{:02}-{:02}:{:02}", field->start / 1h, field->start.count() % 60,
+                       field->end / 1h, field->end.count() % 60);
   }
 
   std::string operator()(replication::ReplicaSet* field) const {
@@ -184,13 +213,16 @@ Status apply_toml_value(Settings& settings, std::string_view name, const toml::n
 Status apply_setting(Settings& settings, std::string_view name, std::string_view value) {
   for (const auto list_settings : {list_identity_settings, list_tuning_settings}) {
     for (const Setting& setting : list_settings(settings)) {
-      if (setting.name != name) continue;
-      const Status status = std::visit(FieldParser{setting, value}, setting.field);
-      return status.ok() ? status : name_setting(name, status.error());
+      if (setting.name == name) return apply_setting(setting, value);
     }
   }
   return make_error(ErrorCode::invalid_options,
                     "unknown setting '{}'; 'waybill settings' lists all settings", name);
+}
+
+Status apply_setting(const Setting& setting, std::string_view value) {
+  const Status status = std::visit(FieldParser{setting, value}, setting.field);
+  return status.ok() ? status : name_setting(setting.name, status.error());
 }
 
 Status apply_assignment(Settings& settings, std::string_view assignment) {

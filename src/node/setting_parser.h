@@ -9,6 +9,7 @@ namespace waybill::node {
 
 // Every error names the setting.
 Status apply_setting(Settings& settings, std::string_view name, std::string_view value);
+Status apply_setting(const Setting& setting, std::string_view value);
 // Applies "NAME=VALUE".
 Status apply_assignment(Settings& settings, std::string_view assignment);
 // Applies a TOML document with one top-level key per setting. Errors start with "<path>:<line>:".

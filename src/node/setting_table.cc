@@ -1,9 +1,36 @@
 #include "node/setting_table.h"
 
+#include <algorithm>
+
 namespace waybill::node {
 namespace {
 
 using Bytes = Setting::Bytes;
+
+constexpr std::string_view changeable_names[] = {"max_follower_lag_ms",
+                                                 "log_retention_ms",
+                                                 "migration_bytes_per_second",
+                                                 "ttl_interval_ms",
+                                                 "max_range_bytes",
+                                                 "balancer_min_size_difference_bytes",
+                                                 "balancer_merge_delay_ms",
+                                                 "balancer_max_migrations",
+                                                 "balancer_bytes_per_second",
+                                                 "balancer_window",
+                                                 "balancer_primary_interval_ms",
+                                                 "primary_domains",
+                                                 "dead_member_timeout_ms",
+                                                 "max_concurrent_replacements",
+                                                 "request_timeout_ms",
+                                                 "max_running_command_count",
+                                                 "client_timeout_ms",
+                                                 "cursor_timeout_ms",
+                                                 "query_memory_bytes",
+                                                 "slow_operation_threshold_ms"};
+
+Setting make_log_level_setting(LogLevel& level) {
+  return {"log_level", &level, "debug, info, warning, error or off"};
+}
 
 std::vector<Setting> list_process_settings(Settings& settings) {
   return {
@@ -12,7 +39,7 @@ std::vector<Setting> list_process_settings(Settings& settings) {
        "adds up to "
        "twice this to a read; 0 reads them at once; at most a 16th of election_timeout_ms applies",
        0, 20},
-      {"log_level", &settings.log_level, "debug, info, warning, error or off"},
+      make_log_level_setting(settings.log_level),
       {"failure_domain", &settings.failure_domain,
        "The rack or zone that fails together with this member; by default its address's host"},
       {"marker_directory", Setting::Path{&settings.marker_directory},
@@ -112,6 +139,9 @@ std::vector<Setting> list_balancer_settings(config::BalancerOptions& options) {
        "Most migrations that the balancer runs at once", 1},
       {"balancer_bytes_per_second", Bytes{&options.migration_bytes_per_second},
        "Speed limit of each migration that the balancer starts; 0 is the shard's own limit"},
+      {"balancer_window", &options.window,
+       "The time of day in UTC, such as 22:00-06:00, outside which the balancer only drains "
+       "shards; empty is the whole day"},
       {"balancer_primary_interval_ms", &options.primary_round_interval,
        "How often the balancer checks that primaries are spread evenly over hosts; 0 disables "
        "that"},
@@ -211,6 +241,32 @@ std::vector<Setting> list_tuning_settings(Settings& settings) {
     table.insert(table.end(), group.begin(), group.end());
   }
   return table;
+}
+
+std::vector<Setting> list_changeable_settings(const RunningOptions& options) {
+  std::vector<Setting> table;
+  const auto add_group = [&table](const std::vector<Setting>& group) {
+    std::ranges::copy_if(group, std::back_inserter(table), [](const Setting& setting) {
+      return std::ranges::count(changeable_names, setting.name) > 0;
+    });
+  };
+  if (options.log_level != nullptr) table.push_back(make_log_level_setting(*options.log_level));
+  if (options.replication != nullptr) add_group(list_replication_settings(*options.replication));
+  if (options.shard != nullptr) {
+    add_group(list_shard_settings(*options.shard));
+    add_group(list_replication_settings(options.shard->replication));
+  }
+  if (options.config != nullptr) {
+    add_group(list_balancer_settings(options.config->balancer));
+    add_group(list_replacement_settings(*options.config));
+  }
+  if (options.router != nullptr) add_group(list_router_settings(*options.router));
+  return table;
+}
+
+RunningOptions get_all_options(Settings& settings) {
+  return {&settings.log_level, &settings.replication, &settings.shard, &settings.config,
+          &settings.router};
 }
 
 }  // namespace waybill::node

@@ -34,9 +34,9 @@ struct Setting {
     std::uint64_t* value;
   };
   // A Duration is in milliseconds. A ReplicaSet is "name=host:port,name=host:port".
-  using Field =
-      std::variant<std::string*, Name, Uuid, Address, Path, bool*, std::uint32_t*, std::uint64_t*,
-                   Bytes, double*, Duration*, LogLevel*, replication::ReplicaSet*>;
+  using Field = std::variant<std::string*, Name, Uuid, Address, Path, bool*, std::uint32_t*,
+                             std::uint64_t*, Bytes, double*, Duration*, LogLevel*,
+                             replication::ReplicaSet*, config::DailyWindow*>;
 
   std::string_view name;
   Field field;
@@ -50,5 +50,20 @@ struct Setting {
 std::vector<Setting> list_identity_settings(Settings& settings);
 // All the others. A whole cluster can share them.
 std::vector<Setting> list_tuning_settings(Settings& settings);
+
+// The options that a running node uses. Those of other roles are null.
+struct RunningOptions {
+  LogLevel* log_level = nullptr;
+  replication::Options* replication = nullptr;
+  shard::Options* shard = nullptr;
+  config::Options* config = nullptr;
+  router::Options* router = nullptr;
+};
+
+// The tuning settings that `waybill cluster set` accepts. A node reads them at each use, and only
+// on its state loop. A name appears once for each copy of its field.
+std::vector<Setting> list_changeable_settings(const RunningOptions& options);
+// Returns every role's options.
+RunningOptions get_all_options(Settings& settings);
 
 }  // namespace waybill::node

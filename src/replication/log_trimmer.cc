@@ -21,11 +21,9 @@ class LogTrimmer {
             "waybill_log_window_seconds", "Age of the oldest change that the log retains.")),
         early_trims_(context.runtime.get_metrics().get_counter(
             "waybill_log_early_trims_total",
-            "Log segments deleted within log_retention_ms, for log_window_bytes or disk space.")) {
-    context.runtime.get_metrics()
-        .get_gauge("waybill_log_retention_seconds", "The setting log_retention_ms.")
-        .set_value(double(to_milliseconds(context.options.log_retention)) / 1000);
-  }
+            "Log segments deleted within log_retention_ms, for log_window_bytes or disk space.")),
+        retention_seconds_(context.runtime.get_metrics().get_gauge(
+            "waybill_log_retention_seconds", "The setting log_retention_ms.")) {}
 
   Task<> run_trimming() {
     while (true) {
@@ -74,6 +72,7 @@ class LogTrimmer {
     Log& log = *logs_.get_active_log();
     log.trim_through(std::min(get_trimmable_index(), find_expired_index()));
     early_trims_.increment(log.trim_to_window(get_trimmable_index()));
+    retention_seconds_.set_value(double(to_milliseconds(context_.options.log_retention)) / 1000);
     const HybridTime first_time = log.get_first_history_time();
     const std::int64_t now_seconds = context_.runtime.get_wall_time().time_since_epoch() / 1s;
     window_seconds_.set_value(
@@ -107,6 +106,7 @@ class LogTrimmer {
   const CheckpointServer& checkpoints_;
   Gauge& window_seconds_;
   Counter& early_trims_;
+  Gauge& retention_seconds_;
 };
 
 }  // namespace

@@ -13,7 +13,8 @@ namespace waybill::replication {
 // What every part of one Replica needs: its surroundings, and the condition of its Store.
 struct MemberContext {
   Runtime& runtime;
-  const Options options;
+  // See Replica::get_options.
+  Options options;
   const std::string name;
   storage::Store& store;
   rpc::Server& server;

@@ -180,6 +180,8 @@ Task<Status> Replica::catch_up_for_read(HybridTime after_time, MonotonicTime dea
   co_return readable;
 }
 
+Options& Replica::get_options() { return member_->get_context().options; }
+
 bool Replica::is_serving() const {
   const MemberContext& context = member_->get_context();
   const Consensus& consensus = member_->get_consensus();

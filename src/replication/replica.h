@@ -54,6 +54,9 @@ class Replica {
           StateMachine& state_machine);
   ~Replica();
 
+  // Only the fields of node::list_changeable_settings may be changed.
+  Options& get_options();
+
   // Recovers the log, calls StateMachine::load_state and joins the set. Requires an open Store.
   // Until it has succeeded, every operation is refused.
   Task<Status> start();

@@ -40,6 +40,8 @@ Status Router::start(const std::string& address) {
   return {};
 }
 
+Options& Router::get_options() { return services_->options; }
+
 bool Router::is_ready() const {
   return services_->is_selectable() && services_->shards.is_loaded();
 }

@@ -28,6 +28,8 @@ class Router {
   std::uint16_t get_port() const { return port_; }
   // True once the config service has answered, and until shut_down() begins.
   bool is_ready() const;
+  // Only the fields of node::list_changeable_settings may be changed.
+  Options& get_options();
 
   // Tells drivers to use other routers, lets running commands finish and closes all connections.
   // Waits for as long as a command makes progress, or until killOp ends it.

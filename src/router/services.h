@@ -64,7 +64,8 @@ struct Services {
   std::int64_t get_unix_ms() { return to_milliseconds(runtime.get_wall_time().time_since_epoch()); }
 
   Runtime& runtime;
-  const Options options;
+  // See Router::get_options.
+  Options options;
   const MonotonicTime start_time;
   std::uint64_t object_id_counter;
   // Distinguishes this process from its predecessors in topologyVersion.

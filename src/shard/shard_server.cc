@@ -102,6 +102,8 @@ class ShardServer::Components final : StateMachine::Listener {
   replication::Replica& get_replica() { return replica_; }
   const Catalog& get_catalog() const { return catalog_; }
 
+  Options& get_options() { return options_; }
+
  private:
   Counter& get_request_counter(std::string_view kind) {
     return context_.runtime.get_metrics().get_counter(
@@ -330,6 +332,8 @@ ShardServer::ShardServer(Runtime& runtime, Options options, rpc::Server& server,
 ShardServer::~ShardServer() = default;
 
 Task<Status> ShardServer::start() { return get_replica().start(); }
+
+Options& ShardServer::get_options() { return components_->get_options(); }
 
 replication::Replica& ShardServer::get_replica() { return components_->get_replica(); }
 

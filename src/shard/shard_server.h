@@ -24,6 +24,8 @@ class ShardServer {
   Task<Status> start();
 
   replication::Replica& get_replica();
+  // Only the fields of node::list_changeable_settings may be changed.
+  Options& get_options();
   // Of the collections that have lost ranges.
   std::uint32_t get_lost_collection_count() const;
 

@@ -141,7 +141,7 @@ Task<> Balancer::balance_collection(const Collection& collection,
   const bool is_sharded = collection.record.metadata().is_sharded();
   start_transfers(collection, plan_draining(options_, is_sharded, reports), true);
   if (!is_balancing_enabled(collection)) co_return;
-  start_transfers(collection, plan_balancing(options_, reports), false);
+  if (is_window_open()) start_transfers(collection, plan_balancing(options_, reports), false);
   co_await adjust_boundaries(collection.make_reference(), reports, settled_version);
 }
 
@@ -216,6 +216,7 @@ void Balancer::start_transfers(const Collection& collection, std::vector<Transfe
 Task<> Balancer::run_transfer(messages::CollectionReference reference, Transfer transfer,
                               bool is_draining) {
   for (const Move& move : transfer.moves) {
+    if (!is_draining && !is_window_open()) break;
     const Status status = co_await move_interval(reference, move, is_draining);
     if (!status.ok()) {
       WAYBILL_LOG(context_.runtime, info, "balancer_transfer_stopped", "collection={} reason={}",

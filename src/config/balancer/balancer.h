@@ -64,6 +64,7 @@ class Balancer {
   Result<const Collection*> resolve_collection(const messages::CollectionReference& reference,
                                                bool is_draining) const;
   bool is_balancing_enabled(const Collection& collection) const;
+  bool is_window_open() const { return options_.window.contains(context_.runtime.get_wall_time()); }
 
   const Context& context_;
   const BalancerOptions& options_;

@@ -45,12 +45,14 @@ std::vector<std::string> parse_domains(const std::string& text) {
 
 class PrimaryBalancer {
  public:
-  explicit PrimaryBalancer(const Context& context)
-      : context_(context),
-        preferred_domains_(parse_domains(context.options.balancer.primary_domains)) {}
+  explicit PrimaryBalancer(const Context& context) : context_(context) {}
 
   Task<> run_round() {
     ++round_;
+    const std::vector<std::string> domains =
+        parse_domains(context_.options.balancer.primary_domains);
+    if (std::exchange(preferred_domains_, domains) != domains)
+      has_reported_unknown_domains_ = false;
     if (!has_several_hosts() && preferred_domains_.empty()) co_return;
     std::erase_if(histories_, [this](const auto& entry) {
       return entry.first != config_id && !context_.catalog.shards.contains(entry.first);
@@ -285,7 +287,7 @@ class PrimaryBalancer {
   }
 
   const Context& context_;
-  const std::vector<std::string> preferred_domains_;
+  std::vector<std::string> preferred_domains_;
   bool has_reported_unknown_domains_ = false;
   std::uint64_t round_ = 0;
   std::map<std::string, std::string> hosts_by_name_;
@@ -296,11 +298,13 @@ class PrimaryBalancer {
 }  // namespace
 
 Task<> run_primary_balancer(const Context& context) {
-  const Duration interval = context.options.balancer.primary_round_interval;
+  const BalancerOptions& options = context.options.balancer;
   PrimaryBalancer balancer(context);
-  while (interval > Duration::zero()) {
-    co_await sleep_for(context.runtime, interval);
-    co_await balancer.run_round();
+  while (true) {
+    const Duration interval = options.primary_round_interval;
+    co_await sleep_for(context.runtime,
+                       interval > Duration::zero() ? interval : options.idle_round_interval);
+    if (options.primary_round_interval > Duration::zero()) co_await balancer.run_round();
   }
 }
 

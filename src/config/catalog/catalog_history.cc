@@ -12,7 +12,8 @@ constexpr int max_epoch_count = 32;
 // Every shard logs a new version, so the marks of writes that found no collection get none.
 bool needs_version(const Catalog& catalog, const CatalogChange& change) {
   if (change.has_cluster() && catalog.cluster.format_version() != 0 &&
-      change.cluster().is_balancer_enabled() != catalog.cluster.is_balancer_enabled()) {
+      (change.cluster().is_balancer_enabled() != catalog.cluster.is_balancer_enabled() ||
+       change.cluster().settings().version() != catalog.cluster.settings().version())) {
     return true;
   }
   return !change.collections().empty() || !change.removed_collections().empty() ||

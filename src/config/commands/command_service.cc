@@ -16,6 +16,7 @@
 #include "config/reconciliation/shard_repair.h"
 #include "config/reconciliation/shard_reset.h"
 #include "config/topology/membership_monitor.h"
+#include "config/topology/settings_publisher.h"
 #include "config/topology/shard_registration.h"
 #include "config/topology/user_replication.h"
 #include "messages/config_methods.h"
@@ -75,6 +76,8 @@ CommandService::CommandService(const Context& context, rpc::Server& server,
   });
   add_handler(server, methods::remove_shard, &CommandService::remove_shard);
   add_handler(server, methods::configure_balancer, &CommandService::configure_balancer);
+  add_handler(server, messages::settings_methods::change_settings,
+              &CommandService::change_settings);
   server.register_handler(methods::recover_catalog,
                           [this](auto&& request) { return recover_catalog(context_, request); });
   add_planner(server, methods::drop_collection, CommandKind::operation, &plan_drop);
@@ -381,6 +384,20 @@ Task<Result<messages::BalancerStatusReply>> CommandService::configure_balancer(
     active.set_reason(migration.start_reason());
   }
   co_return std::move(reply);
+}
+
+Task<Result<messages::ClusterSettings>> CommandService::change_settings(
+    const messages::ChangeSettingsRequest& request) {
+  if (context_.log.get_replica().get_cluster_version() < ClusterVersion::release_0_3) {
+    co_return make_error(ErrorCode::illegal_operation,
+                         "'cluster set' requires 'waybill cluster finalize-upgrade'");
+  }
+  CommandRunner::Command command{request.identity(), CommandKind::single_change, [&] {
+                                   return plan_settings_change(
+                                       catalog_, request, context_.runtime.generate_hybrid_time());
+                                 }};
+  CO_RETURN_IF_ERROR(co_await commands_.run_command(std::move(command)));
+  co_return catalog_.cluster.settings();
 }
 
 // A rename stops the requests of every owner until all have logged it, and cannot be undone.

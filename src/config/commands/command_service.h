@@ -64,6 +64,8 @@ class CommandService {
   Task<Result<messages::BalancerStatusReply>> configure_balancer(
       const messages::ConfigureBalancerRequest& request);
 
+  Task<Result<messages::ClusterSettings>> change_settings(
+      const messages::ChangeSettingsRequest& request);
   Task<Status> check_owners_answer(const messages::CollectionReference& reference);
   Task<Result<std::string>> find_median_key(const messages::SplitRangesRequest& request);
   MonotonicTime get_request_deadline() const;

@@ -178,11 +178,11 @@ Task<> MemberSupervisor::run_rounds() {
     context_.runtime.get_metrics().remove_family(spare_metric);
     context_.runtime.get_metrics().remove_family(dead_member_metric);
   };
-  const Duration interval = std::min(max_round_interval, context_.options.dead_member_timeout / 10);
   MonotonicTime survey_time;
   std::uint64_t shards_version = 0;
   while (true) {
-    co_await sleep_for(runtime, interval);
+    co_await sleep_for(runtime,
+                       std::min(max_round_interval, context_.options.dead_member_timeout / 10));
     if (context_.log.get_replica().get_cluster_version() < ClusterVersion::release_0_3 ||
         !context_.verifier.is_verified() || !context_.verifier.check_catalog().ok()) {
       continue;

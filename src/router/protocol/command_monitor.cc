@@ -34,7 +34,7 @@ std::string format_profile(const Context& context, Duration duration) {
 
 }  // namespace
 
-CommandMonitor::CommandMonitor(Runtime& runtime, Duration slow_operation_threshold)
+CommandMonitor::CommandMonitor(Runtime& runtime, const Duration& slow_operation_threshold)
     : runtime_(runtime),
       slow_operation_threshold_(slow_operation_threshold),
       durations_(get_commands().size()),

@@ -16,7 +16,8 @@ struct Context;
 // The router's metrics and its log of slow operations. The log holds names, never documents.
 class CommandMonitor {
  public:
-  CommandMonitor(Runtime& runtime, Duration slow_operation_threshold);
+  // `slow_operation_threshold` outlives the monitor, and may change.
+  CommandMonitor(Runtime& runtime, const Duration& slow_operation_threshold);
 
   // `command` is null if the request named none that exists.
   void record_command(const Command* command, const Context& context, const Status& status);
@@ -43,7 +44,7 @@ class CommandMonitor {
   };
 
   Runtime& runtime_;
-  Duration slow_operation_threshold_;
+  const Duration& slow_operation_threshold_;
   // By index in the command table; null until the command first runs.
   std::vector<Histogram*> durations_;
   CollectionLatencies collection_latencies_;
