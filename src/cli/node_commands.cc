@@ -1,4 +1,4 @@
-// waybill router|shard|config|spare|settings|generate-credentials
+// waybill router|shard|config|spare|settings|generate-credentials|issue-credentials
 
 #include <algorithm>
 #include <map>
@@ -94,9 +94,42 @@ void register_credentials_command(CLI::App& app, int& exit_code) {
     RealRuntime runtime;
     RETURN_IF_ERROR(security::generate_credentials(runtime, *directory, *host_names));
     fmt::print(
-        "Created {0}. Copy it to every host, and set credentials_directory on every node.\n"
+        "Created {0}. Copy it to every host, without authority-key.pem and root-password, and set "
+        "credentials_directory on every node.\n"
         "Clients trust {0}/authority.pem. The password of user root is in {0}/root-password.\n",
         *directory);
+    return {};
+  });
+}
+
+void register_issue_command(CLI::App& app, int& exit_code) {
+  struct Arguments {
+    std::string source_directory;
+    std::string directory;
+    std::vector<std::string> host_names;
+    bool is_read_only = false;
+  };
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App& command = *app.add_subcommand(
+      "issue-credentials", "Create credentials for a further host, or for backups and status");
+  command.add_option("--from", arguments->source_directory, "Output of generate-credentials")
+      ->type_name("DIRECTORY")
+      ->required();
+  command.add_option("--directory", arguments->directory, "Directory to create")
+      ->type_name("DIRECTORY")
+      ->required();
+  CLI::App& kind = *command.add_option_group("kind", "Who uses them");
+  kind.add_option("--host", arguments->host_names,
+                  "Names or addresses at which clients and monitoring reach the host's nodes");
+  kind.add_flag("--read-only", arguments->is_read_only,
+                "For backup, archive, cluster status and cluster can-stop");
+  kind.require_option(1);
+  set_action(command, exit_code, [arguments]() -> Status {
+    RealRuntime runtime;
+    RETURN_IF_ERROR(security::issue_credentials(runtime, arguments->source_directory,
+                                                arguments->directory, arguments->host_names,
+                                                arguments->is_read_only));
+    fmt::print("Created {}. Use it as credentials_directory.\n", arguments->directory);
     return {};
   });
 }
@@ -112,6 +145,7 @@ void register_node_commands(CLI::App& app, int& exit_code) {
   set_action(*app.add_subcommand("settings", "List the nodes' settings with their defaults"),
              exit_code, print_settings);
   register_credentials_command(app, exit_code);
+  register_issue_command(app, exit_code);
 }
 
 }  // namespace waybill::cli

@@ -10,6 +10,7 @@
 #include "cluster/host_limits.h"
 #include "cluster/process.h"
 #include "node/node.h"
+#include "runtime/executor.h"
 #include "runtime/file_system.h"
 #include "runtime/real/crash_report.h"
 #include "runtime/real/resource_shortage.h"
@@ -79,9 +80,59 @@ Status prepare_marker_directory(FileSystem& file_system, const std::string& path
   return check_marker_directory(file_system, path);
 }
 
+Status require_node_certificate(const security::Credentials& credentials) {
+  if (!credentials.is_read_only) return {};
+  return make_error(ErrorCode::invalid_options, "{} is read-only, so no node can use it",
+                    credentials.internal_tls.certificate_file);
+}
+
+Status enable_tls(RealRuntime& runtime, const security::Credentials& credentials) {
+  RETURN_IF_ERROR(runtime.enable_tls(Channel::internal, credentials.internal_tls));
+  return runtime.enable_tls(Channel::client, credentials.client_tls);
+}
+
+Status reload_credentials(RealRuntime& runtime, node::Node& node) {
+  ASSIGN_OR_RETURN(const security::Credentials credentials,
+                   security::load_credentials(runtime, node.get_settings().credentials_directory));
+  RETURN_IF_ERROR(require_node_certificate(credentials));
+  RETURN_IF_ERROR(check_validity(credentials.validity, runtime.read_host_clock()));
+  RETURN_IF_ERROR(security::verify_credentials(runtime.get_file_system(), credentials));
+  RETURN_IF_ERROR(enable_tls(runtime, credentials));
+  node.update_credentials(credentials.monitoring_token, credentials.validity.end);
+  return {};
+}
+
+// Reloads the files once they have changed and have then stayed the same for one interval, so that
+// a copy in progress is not used. `loaded_checksum` precedes the start's read of them.
+Task<> follow_credentials(RealRuntime& runtime, node::Node& node, std::uint64_t loaded_checksum) {
+  constexpr Duration interval = 1s;
+  const auto compute_checksum = [&file_system = runtime.get_file_system(),
+                                 directory = node.get_settings().credentials_directory] {
+    return security::compute_credentials_checksum(file_system, directory);
+  };
+  std::uint64_t previous_checksum = loaded_checksum;
+  std::uint64_t refused_checksum = loaded_checksum;
+  while (true) {
+    co_await sleep_for(runtime, interval);
+    const std::uint64_t checksum =
+        co_await run_in_background(runtime, ThreadPool::maintenance, compute_checksum);
+    if (std::exchange(previous_checksum, checksum) != checksum || checksum == loaded_checksum)
+      continue;
+    // A wrong mode or clock can be corrected without a change of the content.
+    if (const Status status = reload_credentials(runtime, node); status.ok()) {
+      loaded_checksum = checksum;
+      WAYBILL_LOG(runtime, info, "credentials_reloaded", "new connections use them");
+    } else if (std::exchange(refused_checksum, checksum) != checksum) {
+      WAYBILL_LOG(runtime, error, "credentials_refused", "the former ones stay in use: {}",
+                  status.error().message);
+    }
+  }
+}
+
 Status configure_security(RealRuntime& runtime, node::Settings& settings) {
   ASSIGN_OR_RETURN(const auto credentials, enable_credentials(runtime, settings));
   if (credentials) {
+    RETURN_IF_ERROR(require_node_certificate(*credentials));
     settings.monitoring_token = credentials->monitoring_token;
     settings.certificate_expiry = credentials->validity.end;
     // The node starts nevertheless, because the host's clock may be what is wrong.
@@ -141,8 +192,7 @@ Result<std::optional<security::Credentials>> enable_credentials(RealRuntime& run
   if (settings.credentials_directory.empty()) return std::nullopt;
   ASSIGN_OR_RETURN(security::Credentials credentials,
                    security::load_credentials(runtime, settings.credentials_directory));
-  RETURN_IF_ERROR(runtime.enable_tls(Channel::internal, credentials.internal_tls));
-  RETURN_IF_ERROR(runtime.enable_tls(Channel::client, credentials.client_tls));
+  RETURN_IF_ERROR(enable_tls(runtime, credentials));
   return credentials;
 }
 
@@ -173,6 +223,11 @@ Status run_node(node::Settings settings) {
       std::min(settings.pacing_period, settings.replication.get_heartbeat_interval() / 4));
   const std::uint64_t file_limit = raise_open_file_limit();
   if (settings.role == node::Role::router) limit_connections(runtime, file_limit, settings.router);
+  std::optional<std::uint64_t> credentials_checksum;
+  if (!settings.credentials_directory.empty()) {
+    credentials_checksum = security::compute_credentials_checksum(runtime.get_file_system(),
+                                                                  settings.credentials_directory);
+  }
   RETURN_IF_ERROR(configure_security(runtime, settings));
   if (settings.role != node::Role::router) {
     RETURN_IF_ERROR(prepare_marker_directory(runtime.get_file_system(), settings.marker_directory));
@@ -182,6 +237,9 @@ Status run_node(node::Settings settings) {
   }
   ASSIGN_OR_RETURN(const auto node, node::Node::create(runtime, std::move(settings),
                                                        storage::make_rocksdb_engine_factory()));
+  TaskGroup reloads(runtime);
+  if (credentials_checksum)
+    reloads.spawn(follow_credentials(runtime, *node, *credentials_checksum));
   runtime.run_task(serve_until_terminated(runtime, *node));
   WAYBILL_LOG(runtime, info, "node_stopped", "exiting");
   return {};

@@ -14,6 +14,12 @@ namespace {
 void update_gauges(MetricsRegistry& metrics, Node& node) {
   metrics.get_gauge("waybill_node_ready", "1 if /ready succeeds.")
       .set_value(double(node.is_ready()));
+  if (const std::optional<WallTime>& expiry = node.get_settings().certificate_expiry) {
+    metrics
+        .get_gauge("waybill_certificate_expiry_timestamp_seconds",
+                   "When the first of the certificates that the process loaded expires.")
+        .set_value(to_seconds(expiry->time_since_epoch()));
+  }
   if (node.get_replica() == nullptr) return;
   const replication::MemberStatus status = node.get_replica()->get_status();
   const std::string set_name = make_identity(node.get_settings()).set_name;
@@ -62,12 +68,6 @@ Status Monitor::start() {
   // A spare has had another role.
   runtime_.get_metrics().remove_family("waybill_node_info");
   runtime_.get_metrics().get_gauge("waybill_node_info", "Always 1.", labels).set_value(1);
-  if (settings.certificate_expiry) {
-    runtime_.get_metrics()
-        .get_gauge("waybill_certificate_expiry_timestamp_seconds",
-                   "When the first of the certificates that the process loaded expires.")
-        .set_value(to_seconds(settings.certificate_expiry->time_since_epoch()));
-  }
   if (settings.role == Role::router) tasks_.spawn(history_.run_sampling());
   return server_.listen(settings.metrics_address);
 }

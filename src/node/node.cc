@@ -8,6 +8,7 @@
 #include "node/clock_monitor.h"
 #include "node/cluster_follower.h"
 #include "node/monitor.h"
+#include "node/read_only_methods.h"
 #include "node/settings_follower.h"
 #include "node/spare.h"
 #include "node/version.h"
@@ -114,6 +115,7 @@ Status Node::start_server() {
                             [this](auto&& /*request*/) { return describe_node(); });
   server_->register_handler(replication::locate_config_method,
                             [this](auto&& /*request*/) { return locate_config(); });
+  permit_read_only_methods(*server_);
   return server_->listen(settings_.listen_address);
 }
 

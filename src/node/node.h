@@ -49,6 +49,11 @@ class Node {
   Task<> shut_down();
 
   const Settings& get_settings() const { return settings_; }
+  // After the process has loaded other credentials.
+  void update_credentials(std::string monitoring_token, WallTime certificate_expiry) {
+    settings_.monitoring_token = std::move(monitoring_token);
+    settings_.certificate_expiry = certificate_expiry;
+  }
   // A router or a spare that has reached the config service, or a primary or follower.
   bool is_ready() const;
 

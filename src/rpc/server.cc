@@ -192,6 +192,12 @@ class Server::Connection final : ServerConnection::Dispatcher,
     const FrameHeader& header = frame.header;
     ASSIGN_OR_RETURN(CallPool* const pool, find_call_pool(header.method_id));
     const bool is_large = assembled != nullptr && assembled->requires_background_parsing();
+    if (transport_.is_read_only() &&
+        (is_large || !server_.read_only_methods_.contains(header.method_id))) {
+      return make_error(ErrorCode::unauthorized,
+                        "{} refuses method_id={}, because credentials_directory is read-only",
+                        server_.identity_.member_name, header.method_id);
+    }
     const WorkClass work_class = std::max({header.work_class, pool->get_method().work_class,
                                            is_large ? WorkClass::bulk : WorkClass::control});
     Queue& queue = queues_[work_class];
@@ -229,6 +235,8 @@ class Server::Connection final : ServerConnection::Dispatcher,
       CallPool::release_call(call);
       return parsed;
     }
+    if (transport_.is_read_only())
+      server_.read_only_methods_.at(header.method_id)(*call.request_message);
     queue.calls.insert_queued_call(call);
     ++server_.queued_counts_[work_class];
     queue.byte_count += call.byte_count;

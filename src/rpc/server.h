@@ -74,6 +74,17 @@ class Server final : Call::Owner {
     add_method(method, std::move(erased));
   }
 
+  // A caller with a read-only certificate gets `unauthorized` for every other method.
+  // `restrict_request` clears the fields of its request that could have an effect.
+  template <typename Request, typename Reply>
+  void permit_read_only_callers(
+      Method<Request, Reply> method,
+      std::type_identity_t<void (*)(Request&)> restrict_request = nullptr) {
+    read_only_methods_[method.id] = [restrict_request](google::protobuf::MessageLite& request) {
+      if (restrict_request != nullptr) restrict_request(static_cast<Request&>(request));
+    };
+  }
+
   Status listen(const std::string& address);
   // Requires a successful listen().
   std::uint16_t get_port() const { return listener_->get_port(); }
@@ -152,6 +163,8 @@ class Server final : Call::Owner {
   SetIdSource get_set_id_ = [] { return 0; };
   // By method identifier; null if that is not registered.
   std::vector<std::unique_ptr<CallPool>> call_pools_;
+  // By method identifier.
+  std::map<std::uint16_t, std::function<void(google::protobuf::MessageLite&)>> read_only_methods_;
   // Of all connections.
   PerWorkClass<std::size_t> queued_counts_{};
   AdmissionController admission_;

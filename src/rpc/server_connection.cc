@@ -155,7 +155,11 @@ void ServerConnection::receive_request(const Frame& frame, AssembledFrame* assem
 }
 
 Status ServerConnection::handle_hello(const Frame& frame) {
-  const Result<AcceptedHello> hello = check_hello(frame.body, group_.identity);
+  is_read_only_ = stream_->is_peer_read_only();
+  Result<AcceptedHello> hello = check_hello(frame.body, group_.identity);
+  // This node would send its own requests to the peer.
+  if (hello.ok() && hello->offering_peer && is_read_only_)
+    hello = make_error(ErrorCode::unauthorized, "a read-only credential cannot serve requests");
   if (!hello.ok()) {
     const ErrorBody body = make_error_body(hello.error());
     RETURN_IF_ERROR(write_frame(*stream_, make_header(FrameKind::refusal, 0), &body));

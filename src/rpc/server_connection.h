@@ -80,6 +80,9 @@ class ServerConnection final : StreamHandler, public ListHook<> {
   // Null until the caller's hello has been accepted, which precedes its requests.
   const AcceptedHello* get_hello() const { return hello_ ? &*hello_ : nullptr; }
 
+  // See Server::permit_read_only_callers.
+  bool is_read_only() const { return is_read_only_; }
+
   bool is_on_io_thread() const { return stream_.get_thread() != nullptr; }
 
   // `kind` is reply or error. Fails, sending nothing, if the frame exceeds max_body_bytes.
@@ -132,6 +135,7 @@ class ServerConnection final : StreamHandler, public ListHook<> {
   MonotonicTime fragment_time_;
   MonotonicTime forced_credit_time_ = MonotonicTime::min();
   bool carries_only_control_ = true;
+  bool is_read_only_ = false;
   FrameWriter writer_;
   FrameAssembler assembler_;
 };

@@ -118,6 +118,9 @@ class Stream {
   // Whether the peer's host has accepted the connection, but the peer may not have finished the TLS
   // handshake: it has sent no data yet.
   virtual bool is_handshaking() const { return false; }
+  // Whether the peer has presented a read-only certificate. Valid from the first input until the
+  // stream is detached.
+  virtual bool is_peer_read_only() const { return false; }
 
  protected:
   using OutputPieces = absl::InlinedVector<std::string_view, 64>;

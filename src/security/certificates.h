@@ -10,10 +10,9 @@
 namespace waybill::security {
 
 // PEM text.
-struct CertificateSet {
-  std::string authority_certificate;
-  std::string node_certificate;
-  std::string node_key;
+struct KeyPair {
+  std::string certificate;
+  std::string key;
 };
 
 struct Validity {
@@ -27,9 +26,19 @@ Status check_validity(const Validity& validity, WallTime now);
 // Returns the period of each certificate in `pem`.
 std::vector<Validity> list_validity_periods(std::string_view pem);
 
-// Creates an authority, and one certificate signed by it that is valid for `host_names` (DNS names,
-// wildcards or IP addresses) as server and as client. The authority's key is discarded, so nothing
-// else can ever be signed. Both certificates last ten years.
-Result<CertificateSet> generate_certificates(const std::vector<std::string>& host_names);
+// Creates a self-signed authority that lasts ten years.
+KeyPair generate_authority();
+
+// These create a certificate that expires with `authority`. A node's is valid for `host_names` (DNS
+// names, wildcards or IP addresses) and loopback, as server and as client.
+Result<KeyPair> issue_node_certificate(const KeyPair& authority,
+                                       const std::vector<std::string>& host_names);
+// No peer accepts it from a server. See Server::permit_read_only_callers.
+Result<KeyPair> issue_read_only_certificate(const KeyPair& authority);
+
+bool is_read_only(std::string_view certificate_pem);
+
+// Fails unless the first certificate of `chain_pem` is valid now under one of `authorities_pem`.
+Status verify_certificate(std::string_view chain_pem, std::string_view authorities_pem);
 
 }  // namespace waybill::security

@@ -58,39 +58,103 @@ Result<Validity> read_validity(FileSystem& file_system, const Credentials& crede
   return common;
 }
 
-}  // namespace
-
-Status generate_credentials(Runtime& runtime, const std::string& directory,
-                            const std::vector<std::string>& host_names) {
-  ASSIGN_OR_RETURN(const CertificateSet certificates, generate_certificates(host_names));
-  const std::string password = to_hex(generate_random_bytes(runtime, secret_bytes));
-  ASSIGN_OR_RETURN(const User root_user, make_root_user(runtime, password));
-
-  FileSystem& file_system = runtime.get_file_system();
+// Each file is its name, with a leading slash, and its content.
+Status create_directory(FileSystem& file_system, const std::string& directory,
+                        const std::vector<std::pair<const char*, std::string>>& files) {
   RETURN_IF_ERROR(file_system.create_directories(directory));
   ASSIGN_OR_RETURN(const auto entries, file_system.list_directory(directory));
   if (!entries.empty()) {
     return make_error(ErrorCode::already_initialized,
                       "credentials directory {} is not empty; nothing was overwritten", directory);
   }
-  const std::pair<const char*, std::string> files[] = {
-      {"/authority.pem", certificates.authority_certificate},
-      {"/node.pem", certificates.node_certificate},
-      {"/node-key.pem", certificates.node_key},
-      {"/root-password", password + "\n"},
-      {"/monitoring-token", to_hex(generate_random_bytes(runtime, secret_bytes)) + "\n"},
-      {"/root-user", absl::Base64Escape(root_user.SerializeAsString()) + "\n"},
-  };
   for (const auto& [name, content] : files) {
     RETURN_IF_ERROR(replace_file(file_system, directory + name, content));
   }
   return {};
 }
 
+Result<KeyPair> read_authority(FileSystem& file_system, const std::string& directory) {
+  KeyPair authority;
+  ASSIGN_OR_RETURN(authority.certificate, read_file(file_system, directory + "/authority.pem"));
+  const std::string key_path = directory + "/authority-key.pem";
+  ASSIGN_OR_RETURN(const bool has_key, file_system.path_exists(key_path));
+  if (!has_key) {
+    return make_error(ErrorCode::bad_value,
+                      "{} does not exist. Release 0.2.0 discarded that key; see 'Replacing the "
+                      "credentials' in security.md",
+                      key_path);
+  }
+  RETURN_IF_ERROR(check_secret_file(key_path));
+  ASSIGN_OR_RETURN(authority.key, read_file(file_system, key_path));
+  return authority;
+}
+
+}  // namespace
+
+Status generate_credentials(Runtime& runtime, const std::string& directory,
+                            const std::vector<std::string>& host_names) {
+  const KeyPair authority = generate_authority();
+  ASSIGN_OR_RETURN(const KeyPair node, issue_node_certificate(authority, host_names));
+  const std::string password = to_hex(generate_random_bytes(runtime, secret_bytes));
+  ASSIGN_OR_RETURN(const User root_user, make_root_user(runtime, password));
+  return create_directory(
+      runtime.get_file_system(), directory,
+      {{"/authority.pem", authority.certificate},
+       {"/authority-key.pem", authority.key},
+       {"/node.pem", node.certificate},
+       {"/node-key.pem", node.key},
+       {"/root-password", password + "\n"},
+       {"/monitoring-token", to_hex(generate_random_bytes(runtime, secret_bytes)) + "\n"},
+       {"/root-user", absl::Base64Escape(root_user.SerializeAsString()) + "\n"}});
+}
+
+Status issue_credentials(Runtime& runtime, const std::string& source_directory,
+                         const std::string& directory, const std::vector<std::string>& host_names,
+                         bool is_read_only) {
+  FileSystem& file_system = runtime.get_file_system();
+  ASSIGN_OR_RETURN(const KeyPair authority, read_authority(file_system, source_directory));
+  ASSIGN_OR_RETURN(const KeyPair node, is_read_only
+                                           ? issue_read_only_certificate(authority)
+                                           : issue_node_certificate(authority, host_names));
+  std::vector<std::pair<const char*, std::string>> files{{"/authority.pem", authority.certificate},
+                                                         {"/node.pem", node.certificate},
+                                                         {"/node-key.pem", node.key},
+                                                         {"/monitoring-token", ""}};
+  ASSIGN_OR_RETURN(files.back().second,
+                   read_file(file_system, source_directory + "/monitoring-token"));
+  if (!is_read_only) {
+    ASSIGN_OR_RETURN(std::string user, read_file(file_system, source_directory + "/root-user"));
+    files.emplace_back("/root-user", std::move(user));
+  }
+  return create_directory(file_system, directory, files);
+}
+
+std::uint64_t compute_credentials_checksum(FileSystem& file_system, const std::string& directory) {
+  std::string state;
+  for (const char* name : {"/authority.pem", "/node.pem", "/node-key.pem", "/client.pem",
+                           "/client-key.pem", "/monitoring-token"}) {
+    const Result<std::string> content = read_file(file_system, directory + name);
+    state += content.ok() ? *content : content.error().message;
+  }
+  return compute_checksum(state);
+}
+
+Status verify_credentials(FileSystem& file_system, const Credentials& credentials) {
+  const TlsFiles& files = credentials.internal_tls;
+  RETURN_IF_ERROR(TlsContext::create(files, /*is_mutual=*/true));
+  RETURN_IF_ERROR(TlsContext::create(credentials.client_tls, /*is_mutual=*/false));
+  ASSIGN_OR_RETURN(const std::string chain, read_file(file_system, files.certificate_file));
+  ASSIGN_OR_RETURN(const std::string authorities, read_file(file_system, files.authority_file));
+  const Status verified = verify_certificate(chain, authorities);
+  if (verified.ok()) return {};
+  return make_error(ErrorCode::bad_value, "{} is not valid under {}: {}", files.certificate_file,
+                    files.authority_file, verified.error().message);
+}
+
 Result<Credentials> load_credentials(Runtime& runtime, const std::string& directory) {
   FileSystem& file_system = runtime.get_file_system();
-  for (const char* name :
-       {"/node-key.pem", "/client-key.pem", "/root-user", "/root-password", "/monitoring-token"}) {
+  for (const char* name : {"/authority-key.pem", "/node-key.pem", "/client-key.pem", "/root-user",
+                           "/root-password", "/monitoring-token"}) {
     RETURN_IF_ERROR(check_secret_file(directory + name));
   }
   Credentials credentials;
@@ -103,8 +167,12 @@ Result<Credentials> load_credentials(Runtime& runtime, const std::string& direct
     credentials.client_tls.certificate_file = directory + "/client.pem";
     credentials.client_tls.key_file = directory + "/client-key.pem";
   }
-  ASSIGN_OR_RETURN(const std::string record, read_file(file_system, directory + "/root-user"));
-  ASSIGN_OR_RETURN(credentials.root_user, parse_root_user(record));
+  const Result<std::string> certificate = read_file(file_system, directory + "/node.pem");
+  credentials.is_read_only = certificate.ok() && is_read_only(*certificate);
+  if (!credentials.is_read_only) {
+    ASSIGN_OR_RETURN(const std::string record, read_file(file_system, directory + "/root-user"));
+    ASSIGN_OR_RETURN(credentials.root_user, parse_root_user(record));
+  }
   ASSIGN_OR_RETURN(credentials.validity, read_validity(file_system, credentials));
   ASSIGN_OR_RETURN(credentials.monitoring_token,
                    read_file(file_system, directory + "/monitoring-token"));

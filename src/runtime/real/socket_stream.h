@@ -42,6 +42,7 @@ class SocketStream final : Pollable, public Stream, public ListHook<SocketStream
   const std::string& get_peer_address() const override { return peer_address_; }
   bool was_connected() const override { return was_connected_; }
   bool is_handshaking() const override { return is_handshaking_; }
+  bool is_peer_read_only() const override { return tls_ && tls_->is_peer_read_only(); }
   void allow_pacing() override;
   void set_bulk(bool is_bulk) override;
   std::unique_ptr<DetachedStream> detach() override;

@@ -20,6 +20,13 @@ Error take_tls_error(ErrorCode code, std::string_view subject) {
 
 }  // namespace
 
+bool is_read_only_certificate(const X509& certificate) {
+  std::array<char, 64> name{};
+  X509_NAME_get_text_by_NID(X509_get_subject_name(&certificate), NID_commonName, name.data(),
+                            name.size());
+  return std::string_view(name.data()) == read_only_common_name;
+}
+
 struct TlsSession::TrafficSecrets {
   struct Secret {
     std::string_view get_bytes() const {
@@ -66,6 +73,8 @@ void TlsSession::finish_handshake() {
   SSL* session = session_.get();
   const std::unique_ptr<TrafficSecrets> secrets = std::move(secrets_);
   CHECK(SSL_set_app_data(session, nullptr) == 1);
+  const X509* peer = SSL_get0_peer_certificate(session);
+  is_peer_read_only_ = peer != nullptr && is_read_only_certificate(*peer);
   const SSL_CIPHER* suite = SSL_get_current_cipher(session);
   const int cipher_id = SSL_CIPHER_get_cipher_nid(suite);
   const int fragment_mode = SSL_SESSION_get_max_fragment_length(SSL_get_session(session));

@@ -10,6 +10,7 @@
 
 struct ssl_st;
 struct ssl_ctx_st;
+struct x509_st;
 
 namespace waybill {
 
@@ -20,6 +21,11 @@ struct TlsFiles {
   std::string key_file;
   std::string authority_file;
 };
+
+// The common name of a certificate whose holder may only read.
+inline constexpr const char* read_only_common_name = "Waybill read-only";
+
+bool is_read_only_certificate(const x509_st& certificate);
 
 class TlsRecords;
 
@@ -38,6 +44,7 @@ class TlsSession {
   Result<std::size_t> write_some(std::string_view bytes);
 
   bool is_established() const;
+  bool is_peer_read_only() const { return is_peer_read_only_; }
   // Whether the handshake waits for the socket to become writable.
   bool is_waiting_for_write() const;
   // Whether input has been read from the socket but not yet returned.
@@ -58,6 +65,7 @@ class TlsSession {
   std::unique_ptr<ssl_st, void (*)(ssl_st*)> session_;
   // Null after the handshake.
   std::unique_ptr<TrafficSecrets> secrets_;
+  bool is_peer_read_only_ = false;
 };
 
 class TlsContext {
