@@ -1,4 +1,4 @@
-// waybill cluster can-stop|force-members
+// waybill cluster can-stop|force-members|add-member|remove-member
 
 #include <fmt/chrono.h>
 
@@ -113,9 +113,46 @@ Status force_members(const ClusterArguments& arguments) {
       /*may_use_settings=*/true);
 }
 
+Status add_member(const ClusterArguments& arguments) {
+  const auto added = node::parse_members(arguments.replacement);
+  if (!added.ok() || added->members_size() != 1) {
+    return make_error(ErrorCode::invalid_options, "--with must be name=host:port, got '{}'",
+                      arguments.replacement);
+  }
+  return run_on_cluster(arguments.target, [&](Administrator& administrator) -> Status {
+    ASSIGN_OR_RETURN(const auto replica_set, administrator.find_replica_set(arguments.name));
+    return administrator.add_non_voting_member(replica_set, added->members(0));
+  });
+}
+
+Status remove_member(const ClusterArguments& arguments) {
+  return run_on_cluster(arguments.target, [&](Administrator& administrator) -> Status {
+    ASSIGN_OR_RETURN(const auto replica_set, administrator.find_replica_set(arguments.name));
+    return administrator.remove_non_voting_member(replica_set, arguments.name);
+  });
+}
+
+void register_member_commands(ClusterCommands& commands) {
+  ClusterArguments& arguments = commands.get_arguments();
+  CLI::App& add = commands.add_command(
+      "add-member", "Add a copy that serves follower reads and never votes", add_member);
+  add_target_options(add, arguments.target);
+  commands.add_name(add, "A shard, or 'config'");
+  add.add_option("--with", arguments.replacement, "The running, empty member")
+      ->type_name("NAME=HOST:PORT")
+      ->required();
+  add.add_flag("--non-voting", "A set has three voters, so this is the only kind")->required();
+
+  CLI::App& remove =
+      commands.add_command("remove-member", "Remove a non-voting member", remove_member);
+  add_target_options(remove, arguments.target);
+  commands.add_name(remove, "The member");
+}
+
 }  // namespace
 
 void register_zone_commands(ClusterCommands& commands) {
+  register_member_commands(commands);
   ClusterArguments& arguments = commands.get_arguments();
   CLI::App& check = commands.add_command(
       "can-stop", "Exit with 1 if stopping these nodes could stop a replica set", check_stop);

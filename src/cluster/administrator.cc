@@ -37,7 +37,8 @@ Status discard_value(Result<T> result) {
 Status check_failure_domain(std::vector<node::MemberReport> members,
                             const std::string& removed_name, const node::MemberReport& added) {
   std::erase_if(members, [&](const node::MemberReport& member) {
-    return member.peer.name == removed_name || member.peer.name == added.peer.name;
+    return member.peer.name == removed_name || member.peer.name == added.peer.name ||
+           member.is_non_voting;
   });
   const std::string domain = added.get_failure_domain();
   const auto is_in_domain = [&](const auto& member) {
@@ -351,7 +352,8 @@ Result<std::optional<replication::MemberStatus>> Administrator::find_pending_los
 Status Administrator::wait_for_election(const replication::ReplicaSet& replica_set) {
   const MonotonicTime deadline = runtime_.get_deadline_after(operation_timeout);
   while (true) {
-    const std::vector<node::MemberReport> reports = query_members({replica_set});
+    std::vector<node::MemberReport> reports = query_members({replica_set});
+    std::erase_if(reports, [](const node::MemberReport& report) { return report.is_non_voting; });
     if (std::ranges::any_of(reports, is_primary)) return {};
     const auto is_running = [](const auto& report) { return report.status.ok(); };
     const auto can_vote = [](const auto& report) {

@@ -71,6 +71,12 @@ class Administrator {
   // If `removed_name` is the name of the set, which must lack a voter, it removes no member.
   Status replace_member(const replication::ReplicaSet& replica_set, const std::string& removed_name,
                         const replication::Member& added, bool allows_shared_domain = false);
+  // Adds the running member `added`, and waits until it has caught up.
+  Status add_non_voting_member(const replication::ReplicaSet& replica_set,
+                               replication::Member added);
+  // Refuses a voter.
+  Status remove_non_voting_member(const replication::ReplicaSet& replica_set,
+                                  const std::string& name);
 
  private:
   explicit Administrator(const node::Settings& settings);
@@ -80,6 +86,11 @@ class Administrator {
   Result<messages::ClusterDescription> call_lifecycle_method(
       rpc::Method<Request, messages::ClusterDescription> method, const Request& request);
   Result<messages::ListShardsReply> list_current_shards();
+  // Returns the set's committed members after a `request` that waits for no member to catch up.
+  Result<replication::ReplicaSet> change_non_voting_member(
+      const replication::ReplicaSet& replica_set, replication::ChangeMembersRequest request);
+  // Makes the config service tell the removed members of `committed` that they are retired.
+  Status retire_removed_members(const replication::ReplicaSet& committed);
   // Tells the config service the members of `shard`. Never registers one that it does not list.
   Status update_registration(const replication::ReplicaSet& shard);
   // `list` is from the start of the command.

@@ -34,6 +34,7 @@ Result<replication::MemberStatus> Administrator::query_sole_survivor(const Repli
                       "{} has no data; see 'A lost replica set' in operations.md", name);
   for (const node::MemberReport& other : reports) {
     if (other.peer.name == name || !other.status.ok()) continue;
+    if (other.is_non_voting && other.status->last_time() <= survivor->status->last_time()) continue;
     // The new members of an earlier run answer too.
     if (is_forced(survivor->status->replica_set()) &&
         (!survivor->status->primary_name().empty() ||
@@ -79,6 +80,10 @@ Status Administrator::force_members(const ReplicaSet& replica_set, const std::st
   } else {
     RETURN_IF_ERROR(update_registration(committed));
   }
+  return retire_removed_members(committed);
+}
+
+Status Administrator::retire_removed_members(const ReplicaSet& committed) {
   messages::RetireMembersRequest request;
   for (const std::string& name : committed.removed_names()) {
     messages::RetiredMember& retired = *request.add_members();

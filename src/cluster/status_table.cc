@@ -38,7 +38,9 @@ std::string format_note(DocumentView node) {
   if (node.get("pid").is_null()) return "not running";
   if (node.get("damage").is_string()) return "damaged data: " + format_cell(node.get("damage"));
   const std::string waiting_for = format_cell(node.get("waiting_for"));
-  return waiting_for.empty() ? format_cell(node.get("error")) : "waiting for " + waiting_for;
+  if (!waiting_for.empty()) return "waiting for " + waiting_for;
+  if (node.get("error").is_string()) return format_cell(node.get("error"));
+  return node.get("non_voting").is_boolean() ? "non-voting" : "";
 }
 
 std::string format_cluster_line(DocumentView status) {

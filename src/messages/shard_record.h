@@ -15,6 +15,7 @@ inline ShardMember make_member_record(const replication::Member& member) {
   record.set_name(member.name());
   record.set_address(member.address());
   record.set_failure_domain(member.failure_domain());
+  record.set_is_non_voting(member.is_non_voting());
   return record;
 }
 
@@ -39,6 +40,8 @@ inline replication::ReplicaSet make_replica_set(const ShardRecord& shard) {
     added.set_name(member.name());
     added.set_address(member.address());
     added.set_failure_domain(member.failure_domain());
+    added.set_is_non_voting(member.is_non_voting());
+    added.set_is_learner(member.is_non_voting());
   }
   return replica_set;
 }

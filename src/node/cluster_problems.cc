@@ -34,7 +34,14 @@ std::string describe_way_out(Reports members) {
   std::vector<std::string> absent_names;
   std::vector<std::string> recovering_names;
   std::string running_name;
+  std::string non_voting_name;
+  std::size_t voter_count = 0;
   for (const MemberReport& member : members) {
+    if (member.is_non_voting) {
+      if (member.status.ok()) non_voting_name = member.peer.name;
+      continue;
+    }
+    ++voter_count;
     if (!member.status.ok()) {
       absent_names.push_back(member.peer.name);
       continue;
@@ -42,7 +49,13 @@ std::string describe_way_out(Reports members) {
     running_name = member.peer.name;
     if (member.status->is_recovering()) recovering_names.push_back(member.peer.name);
   }
-  if (members.size() != replication::expected_voter_count) return {};
+  if (voter_count != replication::expected_voter_count) return {};
+  if (running_name.empty() && !non_voting_name.empty()) {
+    return fmt::format(
+        "; start its voters, or if they are gone for good, run 'waybill cluster force-members {} "
+        "--keep {}'",
+        members.front().set_name, non_voting_name);
+  }
   if (absent_names.size() == 2) {
     return fmt::format(
         "; start {}, or if both are gone for good, run 'waybill cluster force-members {} --keep "
@@ -120,7 +133,7 @@ void check_failure_domains(Reports reports, std::vector<Problem>& problems) {
   std::set<std::string> domains;
   std::map<std::pair<std::string, std::string>, std::vector<std::string>> names_by_set_and_domain;
   for (const MemberReport& report : reports) {
-    if (!report.status.ok()) continue;
+    if (!report.status.ok() || report.is_non_voting) continue;
     domains.insert(report.get_failure_domain());
     names_by_set_and_domain[{report.set_name, report.get_failure_domain()}].push_back(
         report.peer.name);

@@ -26,6 +26,7 @@ Task<MemberReport> query_member(rpc::Client& client, std::string set_name,
   }
   MemberReport report{std::move(set_name), std::move(peer), std::move(status)};
   report.logged_domain = member.failure_domain();
+  report.is_non_voting = member.is_non_voting();
   if (!report.status.ok()) co_return report;
   auto node = co_await client.call(messages::get_node_status_method, report.peer, {}, deadline);
   if (!node.ok()) co_return report;
@@ -43,8 +44,10 @@ bool adopt_newest_members(replication::ReplicaSet& replica_set,
       newest = &report.status->replica_set();
     }
   }
-  const auto get_name = &replication::Member::name;
-  if (std::ranges::equal(newest->members(), replica_set.members(), {}, get_name, get_name)) {
+  const auto get_key = [](const replication::Member& member) {
+    return std::pair<std::string_view, bool>(member.name(), member.is_non_voting());
+  };
+  if (std::ranges::equal(newest->members(), replica_set.members(), {}, get_key, get_key)) {
     return false;
   }
   replica_set = *newest;
@@ -107,6 +110,7 @@ void append_member_fields(document::Builder& builder, const MemberReport& report
   if (!is_config) builder.append_string("shard", report.set_name);
   builder.append_string("state", report.status.ok() ? report.status->state() : "unreachable")
       .append_string("address", report.peer.address);
+  if (report.is_non_voting) builder.append_boolean("non_voting", true);
   if (const auto address = parse_address(report.peer.address); address.ok()) {
     builder.append_int32("port", address->port);
   }

@@ -21,6 +21,7 @@ struct MemberReport {
   std::string release;
   // From the catalog, for a member that does not answer. May be empty.
   std::string logged_domain;
+  bool is_non_voting = false;
 
   std::string get_failure_domain() const;
   // Only an operator's consent to a loss prevents the member's election.

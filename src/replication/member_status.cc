@@ -50,6 +50,8 @@ std::string LocalMember::describe_wait() const {
                            : "other nodes to list the members of its set") +
            cause;
   }
+  const Member* own_member = find_member(core.get_members(), context_.name);
+  if (own_member != nullptr && own_member->is_non_voting()) return "a primary, or force-members";
   if (!is_voter(core.get_members(), context_.name)) return "a primary that lists it as a member";
   if (const Tally tally = core.get_tally(); tally.awaits_consent()) {
     return fmt::format(

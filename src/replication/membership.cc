@@ -1,9 +1,32 @@
 #include "replication/membership.h"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 namespace waybill::replication {
+namespace {
+
+Status check_non_voting_addition(const ReplicaSet& members, const ChangeMembersRequest& request) {
+  if (get_cluster_version(members) < ClusterVersion::release_0_3) {
+    return make_error(ErrorCode::illegal_operation,
+                      "a non-voting member requires 'waybill cluster finalize-upgrade'");
+  }
+  if (find_member(members, request.added().name()) != nullptr) return {};
+  if (count_voters(members) != expected_voter_count) {
+    return make_error(ErrorCode::invalid_replica_set_config, "{} has {} voters; first {}",
+                      members.name(), count_voters(members), describe_voter_repair(members));
+  }
+  if (!request.removed_name().empty() ||
+      count_non_voting_members(members) >= max_non_voting_count) {
+    return make_error(ErrorCode::invalid_replica_set_config,
+                      "{} can have {} non-voting member; remove the other with 'remove-member'",
+                      members.name(), max_non_voting_count);
+  }
+  return {};
+}
+
+}  // namespace
 
 const Member* find_member(const ReplicaSet& replica_set, const std::string& name) {
   for (const Member& member : replica_set.members()) {
@@ -33,6 +56,10 @@ std::size_t count_voters(const ReplicaSet& replica_set) {
                        [](const Member& member) { return !member.is_learner(); });
 }
 
+int count_non_voting_members(const ReplicaSet& replica_set) {
+  return static_cast<int>(std::ranges::count_if(replica_set.members(), &Member::is_non_voting));
+}
+
 bool is_removed(const ReplicaSet& replica_set, const std::string& name) {
   return std::ranges::count(replica_set.removed_names(), name) > 0;
 }
@@ -56,7 +83,8 @@ std::string describe_voter_repair(const ReplicaSet& replica_set) {
     return fmt::format("add one with 'replace-member {} --with NAME=HOST:PORT'",
                        replica_set.name());
   }
-  const Member& successor = *replica_set.members().rbegin();
+  const Member& successor = *std::ranges::find(replica_set.members() | std::views::reverse, false,
+                                               &Member::is_non_voting);
   return fmt::format("finish the replacement with 'replace-member NAME --with {}={}'",
                      successor.name(), successor.address());
 }
@@ -91,6 +119,12 @@ Status check_member_change(const ReplicaSet& members, const ChangeMembersRequest
                       "{} is already a member at {}; a member at a new address needs a new name",
                       existing->name(), existing->address());
   }
+  if (existing != nullptr && existing->is_non_voting() != request.added().is_non_voting()) {
+    return make_error(ErrorCode::invalid_replica_set_config,
+                      "{} is already a {} member; the new member needs a new name",
+                      existing->name(), existing->is_non_voting() ? "non-voting" : "voting");
+  }
+  if (request.added().is_non_voting()) return check_non_voting_addition(members, request);
   if (!removed_name.empty() && find_member(members, removed_name) == nullptr &&
       members.recorded_version() == members.version() && !is_removed(members, removed_name)) {
     return make_error(ErrorCode::node_not_found, "'{}' is not a member of {}", removed_name,
@@ -113,7 +147,9 @@ Status check_member_change(const ReplicaSet& members, const ChangeMembersRequest
 }
 
 Status validate_replica_set(const ReplicaSet& replica_set) {
-  if (count_voters(replica_set) == 0 || replica_set.members_size() > max_member_count) {
+  const int non_voting_count = count_non_voting_members(replica_set);
+  if (count_voters(replica_set) == 0 || non_voting_count > max_non_voting_count ||
+      replica_set.members_size() - non_voting_count > max_member_count) {
     return make_error(ErrorCode::invalid_replica_set_config,
                       "replica set {} would have {} members, {} of them voters; it needs at least "
                       "1 voter and at most {} members",

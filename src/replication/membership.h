@@ -15,6 +15,8 @@ namespace waybill::replication {
 // Three voters, and a fourth while one is replaced. With more, a quorum that confirms the primary
 // to a recovering member could exclude a candidate that holds that member's forgotten vote.
 inline constexpr int max_member_count = 4;
+// In addition to those.
+inline constexpr int max_non_voting_count = 1;
 
 inline constexpr std::size_t expected_voter_count = 3;
 
@@ -25,6 +27,11 @@ bool is_voter(const ReplicaSet& replica_set, const std::string& name);
 std::uint64_t get_disk_epoch(const ReplicaSet& replica_set, const std::string& name);
 void set_disk_epoch(ReplicaSet& replica_set, const std::string& name, std::uint64_t disk_epoch);
 std::size_t count_voters(const ReplicaSet& replica_set);
+int count_non_voting_members(const ReplicaSet& replica_set);
+// True for the learner of a replacement.
+inline bool is_joining(const Member& member) {
+  return member.is_learner() && !member.is_non_voting();
+}
 
 inline ClusterVersion get_cluster_version(const ReplicaSet& replica_set) {
   return ClusterVersion{replica_set.cluster_version()};
@@ -70,7 +77,7 @@ std::string encode_first_membership(Runtime& runtime, ReplicaSet members);
 // Refuses a request that would not leave three voters. Only a set with fewer may grow toward that.
 Status check_member_change(const ReplicaSet& members, const ChangeMembersRequest& request);
 
-// Requires at least one voter, at most max_member_count members, and unique names and addresses.
+// Requires at least one voter, no more members than the limits, and unique names and addresses.
 Status validate_replica_set(const ReplicaSet& replica_set);
 
 }  // namespace waybill::replication

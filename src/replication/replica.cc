@@ -159,6 +159,8 @@ Step<Status> Replica::prepare_follower_read(HybridTime after_time, MonotonicTime
       (lag && *lag <= bound && lag_tracker.measure_wall_lag(caller_time) > bound);
   // The slack keeps the bound from passing between this check and the one after the read.
   if (lag && *lag <= bound / 2 && !is_behind_gossip && get_applied_time() >= after_time) {
+    // A learner's heartbeats prove nothing, and its reads should not wait for a distant primary.
+    if (*lag > bound / 4 && !is_voter(get_replica_set(), context.name)) lag_tracker.refresh_lag();
     return Status();
   }
   const bool is_within_bound = lag && *lag <= bound && !is_behind_gossip;

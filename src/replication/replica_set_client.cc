@@ -100,7 +100,12 @@ bool ReplicaSetClient::is_failing_over() const {
   const auto is_answering = [since](const MemberPointer& member) {
     return member->discovery_answer_time >= since;
   };
-  return 2 * std::ranges::count_if(members_, is_answering) > std::ssize(members_) &&
+  const auto is_answering_voter = [&](const MemberPointer& member) {
+    return is_answering(member) &&
+           !replication::find_member(replica_set_, member->peer.name)->is_non_voting();
+  };
+  return 2 * std::ranges::count_if(members_, is_answering_voter) >
+             std::ssize(members_) - count_non_voting_members(replica_set_) &&
          !(primary_ && is_answering(primary_));
 }
 

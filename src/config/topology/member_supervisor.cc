@@ -61,7 +61,7 @@ messages::Assignment make_assignment(const ReplicaSet& set, const std::string& s
   messages::Assignment assignment;
   assignment.mutable_replica_set()->set_name(set.name());
   for (const replication::Member& member : set.members()) {
-    if (member.name() == spare_name) continue;
+    if (member.name() == spare_name || member.is_non_voting()) continue;
     replication::Member& added = *assignment.mutable_replica_set()->add_members();
     added.set_name(member.name());
     added.set_address(member.address());
@@ -260,6 +260,7 @@ SurveyedSet MemberSupervisor::assess_set(const SetSurvey& survey) {
       .removed_names = {members.removed_names().begin(), members.removed_names().end()}};
   bool has_learner = false;
   for (const replication::Member& member : members.members()) {
+    if (member.is_non_voting()) continue;
     const bool is_absent = !survey.answering_names.contains(member.name());
     const bool is_silent =
         survey.primary &&

@@ -10,7 +10,8 @@ using messages::ShardRecord;
 
 // While a member is replaced, two of four can be a quorum. So only one may remain.
 Status check_remaining_members(const ShardRecord& former, const std::vector<std::string>& causes) {
-  if (causes.size() <= 1 && 2 * std::ssize(causes) < former.members_size()) return {};
+  const auto voter_count = std::ranges::count(former.members(), false, &ShardMember::is_non_voting);
+  if (causes.size() <= 1 && 2 * std::ssize(causes) < voter_count) return {};
   return make_error(ErrorCode::illegal_operation,
                     "the former members of {} could still acknowledge writes of a router that "
                     "reaches only them: {}. Stop them for good, then repeat the command with "
@@ -37,7 +38,7 @@ Task<Status> retire_former_members(const Context& context, ShardRecord former,
   for (int index = 0; index < former.members_size(); ++index) {
     const ShardMember& member = former.members(index);
     if (!statuses[index].ok()) {
-      causes.push_back(member.name() + " does not answer");
+      if (!member.is_non_voting()) causes.push_back(member.name() + " does not answer");
       continue;
     }
     // An empty member may yet join the former set, unless it is one of the successor.

@@ -19,9 +19,9 @@ ReplicaSet remove_member(ReplicaSet members, const std::string& name) {
 
 // Returns a learner that an earlier request has left, if `request` needs room for its own.
 const Member* find_other_learner(const ReplicaSet& members, const ChangeMembersRequest& request) {
-  const auto learner = std::ranges::find_if(members.members(), &Member::is_learner);
-  const bool is_needed =
-      request.has_added() && find_member(members, request.added().name()) == nullptr;
+  const auto learner = std::ranges::find_if(members.members(), is_joining);
+  const bool is_needed = request.has_added() && !request.added().is_non_voting() &&
+                         find_member(members, request.added().name()) == nullptr;
   return is_needed && learner != members.members().end() ? &*learner : nullptr;
 }
 
@@ -52,8 +52,9 @@ Result<std::optional<ReplicaSet>> plan_next_step(ReplicaSet members,
       other_learner != nullptr ? other_learner->name() : request.removed_name();
   const bool was_retained = is_retained(members, removed_name);
   members.clear_retained_names();
+  const Member* existing = find_member(members, request.added().name());
   if (other_learner == nullptr && request.has_added() &&
-      !is_voter(members, request.added().name())) {
+      (existing == nullptr || is_joining(*existing))) {
     members = add_member(std::move(members), request);
   } else if (find_member(members, removed_name) == nullptr) {
     return std::optional<ReplicaSet>();

@@ -21,7 +21,8 @@ Duration Core::get_election_delay() const {
   bool is_before = successor_name != get_name();
   for (const Member& member : members_.members()) {
     is_before &= member.name() != get_name();
-    if (member.name() == primary_name || member.name() == get_name()) continue;
+    if (member.name() == primary_name || member.name() == get_name() || member.is_non_voting())
+      continue;
     if (is_before || member.name() == successor_name) ++rank;
   }
   return rank * (configuration_.election_timeout / 12) + election_jitter_;

@@ -48,13 +48,14 @@ void Core::handle_heartbeat(const Heartbeat& heartbeat) {
   }
   // The log of every primary has each epoch that a member has used, so none is forgotten here.
   if (heartbeat.membership_index() > follower->witnessed_index &&
-      heartbeat.members().members_size() <= max_member_count) {
+      heartbeat.members().members_size() - count_non_voting_members(heartbeat.members()) <=
+          max_member_count) {
     follower->witnessed_index = heartbeat.membership_index();
     disk_.witnessed_epochs = {};
-    std::ranges::transform(
-        heartbeat.members().members(), disk_.witnessed_epochs.begin(), [](const Member& member) {
-          return MemberEpoch{compute_checksum(member.name()), member.disk_epoch()};
-        });
+    auto next = disk_.witnessed_epochs.begin();
+    for (const Member& member : heartbeat.members().members()) {
+      if (!member.is_non_voting()) *next++ = {compute_checksum(member.name()), member.disk_epoch()};
+    }
   }
   observe_notice(*follower, heartbeat.notice());
 }

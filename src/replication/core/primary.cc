@@ -291,7 +291,9 @@ void Core::record_acknowledgements(Primary& primary, FollowerProgress& follower,
                                    const FollowerReport& report) {
   const LogIndex index = std::min(report.durable_index(), local_.last_entry.index);
   const std::uint64_t round = std::min(report.round(), primary.round);
-  const auto is_behind = [&](const FollowerProgress& other) { return other.durable_index < index; };
+  const auto is_behind = [&](const FollowerProgress& other) {
+    return !other.is_voter || other.durable_index < index;
+  };
   if (follower.is_voter && round > primary.confirmed_round) primary.confirmer_name = follower.name;
   const bool is_first = follower.is_voter && std::ranges::all_of(primary.followers, is_behind);
   const bool is_rival = !primary.successor_name.empty() && follower.name != primary.successor_name;
@@ -354,8 +356,7 @@ void Core::start_round() {
 
 void Core::request_confirmation(bool includes_all) {
   Primary& primary = get_primary_role();
-  // With a third follower, as during a replacement, a quorum may need two of them.
-  includes_all |= primary.confirmer_name.empty() || primary.followers.size() != 2;
+  includes_all |= primary.confirmer_name.empty() || !primary.has_two_voting_followers();
   for (FollowerProgress& follower : primary.followers) {
     if (follower.is_voter && (includes_all || follower.name == primary.confirmer_name)) {
       send_heartbeat(follower);

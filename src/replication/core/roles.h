@@ -100,6 +100,11 @@ struct FollowerProgress {
 };
 
 struct Primary {
+  // With a third, as during a replacement, a quorum may need two of them.
+  bool has_two_voting_followers() const {
+    return std::ranges::count_if(followers, &FollowerProgress::is_voter) == 2;
+  }
+
   Term term{};
   LogIndex first_index = 0;
   // See ReplicaSet::retained_names.

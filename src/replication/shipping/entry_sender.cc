@@ -78,9 +78,8 @@ bool EntrySender::has_released_entries() const {
 bool EntrySender::is_reply_due() const {
   if (closing_error_ || is_reading_) return false;
   if (is_position_due_ || !entries_.empty()) return true;
-  // With a third follower, as during a replacement, a commit may need two of them.
   const Primary& primary = *consensus_.get_core().find_primary_role();
-  const bool is_deferred = primary.followers.size() == 2 && !primary.fastest_name.empty() &&
+  const bool is_deferred = primary.has_two_voting_followers() && !primary.fastest_name.empty() &&
                            primary.fastest_name != follower_name_;
   return is_deferred ? sent_entry_ && sent_entry_->index < group_commit_.get_deferred_index()
                      : has_released_entries();

@@ -84,6 +84,12 @@ Task<Status> LagTracker::catch_up(HybridTime time, MonotonicTime deadline) {
   co_return co_await applier_.wait_until_applied(*last_result_, deadline);
 }
 
+void LagTracker::refresh_lag() {
+  if (tasks_.get_task_count() > 0) return;
+  required_request_count_ = started_request_count_ + 1;
+  tasks_.spawn(run_requests());
+}
+
 Task<> LagTracker::run_requests() {
   while (started_request_count_ < required_request_count_) {
     ++started_request_count_;

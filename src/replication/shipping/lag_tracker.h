@@ -31,6 +31,8 @@ class LagTracker {
   // Asks the primary for a commit index that covers `time` and everything committed before the
   // call, and waits until it is applied. Concurrent callers share one request.
   Task<Status> catch_up(HybridTime time, MonotonicTime deadline);
+  // Starts such a request, unless one is running.
+  void refresh_lag();
 
  private:
   struct Sample : LagSample {

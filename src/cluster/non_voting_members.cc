@@ -1,0 +1,72 @@
+// The methods of Administrator that add and remove a non-voting member.
+
+#include "cluster/administrator.h"
+#include "node/settings.h"
+#include "replication/membership.h"
+#include "replication/methods.h"
+
+namespace waybill::cluster {
+namespace {
+
+using replication::ReplicaSet;
+
+constexpr Duration change_timeout = 30s;
+constexpr Duration poll_interval = 100ms;
+constexpr Duration progress_interval = 5s;
+
+Task<> pause_polling(Runtime& runtime) { co_await sleep_for(runtime, poll_interval); }
+
+}  // namespace
+
+Result<ReplicaSet> Administrator::change_non_voting_member(
+    const ReplicaSet& replica_set, replication::ChangeMembersRequest request) {
+  replication::ReplicaSetClient members(runtime_, client_, replica_set);
+  const MonotonicTime deadline = runtime_.get_deadline_after(2 * change_timeout);
+  ASSIGN_OR_RETURN(const replication::LogTimeReply log,
+                   runtime_.run_task(members.call_primary_idempotent(
+                       replication::get_log_time_method, {}, deadline)));
+  if (replication::is_voter(log.replica_set(), request.removed_name())) {
+    return make_error(ErrorCode::invalid_replica_set_config, "{} is a voter; use replace-member",
+                      request.removed_name());
+  }
+  // A primary of release 0.2.0 would take the added member for a voter.
+  RETURN_IF_ERROR(replication::check_member_change(log.replica_set(), request));
+  if (request.has_added()) RETURN_IF_ERROR(query_successor(log.replica_set(), request.added()));
+  request.set_timeout_ms(to_milliseconds(change_timeout));
+  ASSIGN_OR_RETURN(ReplicaSet changed, runtime_.run_task(members.call_primary_idempotent(
+                                           replication::change_members_method, request, deadline)));
+  if (changed.name() != node::config_set_name) RETURN_IF_ERROR(update_registration(changed));
+  return changed;
+}
+
+Status Administrator::add_non_voting_member(const ReplicaSet& replica_set,
+                                            replication::Member added) {
+  added.set_is_non_voting(true);
+  replication::ChangeMembersRequest request;
+  *request.mutable_added() = added;
+  ASSIGN_OR_RETURN(const ReplicaSet changed,
+                   change_non_voting_member(replica_set, std::move(request)));
+  MonotonicTime report_time = runtime_.get_deadline_after(progress_interval);
+  while (true) {
+    ASSIGN_OR_RETURN(const node::MemberReport report, query_successor(changed, added));
+    const replication::MemberStatus& status = *report.status;
+    if (status.state() == "follower" && !status.is_behind()) return {};
+    if (runtime_.get_monotonic_time() >= report_time) {
+      report_time = runtime_.get_deadline_after(progress_interval);
+      fmt::print(stderr, "{} is {}, and has copied {} of {} MiB\n", added.name(), status.state(),
+                 status.rebuild_copied_bytes() / mebibyte, status.rebuild_total_bytes() / mebibyte);
+    }
+    runtime_.run_task(pause_polling(runtime_));
+  }
+}
+
+Status Administrator::remove_non_voting_member(const ReplicaSet& replica_set,
+                                               const std::string& name) {
+  replication::ChangeMembersRequest request;
+  request.set_removed_name(name);
+  ASSIGN_OR_RETURN(const ReplicaSet changed,
+                   change_non_voting_member(replica_set, std::move(request)));
+  return retire_removed_members(changed);
+}
+
+}  // namespace waybill::cluster
