@@ -143,6 +143,7 @@ class BackupJob {
     *backup.mutable_metadata() = config::get_built_metadata(collection.record);
     backup.mutable_metadata()->set_name(name);
     backup.set_is_balancing_disabled(collection.record.is_balancing_disabled());
+    *backup.mutable_zone_ranges() = collection.record.zone_ranges();
     collection.get_table().visit_ranges(document::key_space_min, document::key_space_max,
                                         [&](const routing::RangeView& range) {
                                           backup.add_ranges()->set_min(std::string(range.min));

@@ -122,6 +122,7 @@ class CollectionRestore {
     progress.step = "indexing " + metadata_.name();
     CO_RETURN_IF_ERROR(co_await create_indexes());
     CO_RETURN_IF_ERROR(co_await set_options());
+    CO_RETURN_IF_ERROR(co_await set_zone_ranges(progress));
     if (metadata_.is_sharded() && !backup_.is_balancing_disabled())
       CO_RETURN_IF_ERROR(co_await set_balancing(true));
     record.clear_loaded_batch_counts();
@@ -222,6 +223,25 @@ class CollectionRestore {
     }
     if (request.index_ids().empty()) co_return Status();
     co_return co_await run_command(cluster_, methods::drop_indexes, request);
+  }
+
+  // The zones of the shards belong to the cluster, so its operator assigns them.
+  Task<Status> set_zone_ranges(Progress& progress) {
+    std::set<std::string> missing_zones;
+    for (const messages::ZoneRange& range : backup_.zone_ranges()) {
+      messages::UpdateZoneRangeRequest request;
+      *request.mutable_collection() = loader_.make_reference();
+      *request.mutable_range() = range;
+      Status status = co_await run_command(cluster_, methods::update_zone_range, request);
+      if (!status.ok() && status.error().code != ErrorCode::zone_not_found) co_return status;
+      if (!status.ok()) missing_zones.insert(range.zone());
+    }
+    for (const std::string& zone : missing_zones) {
+      progress.notices.push_back(
+          fmt::format("{} is restored without its ranges of zone '{}', which has no shard here.",
+                      metadata_.name(), zone));
+    }
+    co_return Status();
   }
 
   Task<Status> set_options() {

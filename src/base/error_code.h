@@ -74,6 +74,9 @@ namespace waybill {
   X(invalid_pipeline_operator, 168, "InvalidPipelineOperator")                    \
   X(cannot_index_parallel_arrays, 171, "CannotIndexParallelArrays")               \
   X(query_plan_killed, 175, "QueryPlanKilled")                                    \
+  X(zone_not_found, 177, "ZoneNotFound")                                          \
+  X(range_overlap_conflict, 178, "RangeOverlapConflict")                          \
+  X(zone_still_in_use, 192, "ZoneStillInUse")                                     \
   X(invalid_index_specification_option, 197, "InvalidIndexSpecificationOption")   \
   X(cluster_time_fails_rate_limiter, 209, "ClusterTimeFailsRateLimiter")          \
   X(incomplete_transaction_history, 217, "IncompleteTransactionHistory")          \

@@ -43,6 +43,8 @@ inline constexpr rpc::Method<DecideMigrationRequest, MigrationDecision> decide_m
 inline constexpr rpc::Method<AddShardRequest, ShardRecord> add_shard{330};
 inline constexpr rpc::Method<RemoveShardRequest, RemoveShardReply> remove_shard{331};
 inline constexpr rpc::Method<ConfigureBalancerRequest, BalancerStatusReply> configure_balancer{332};
+inline constexpr rpc::Method<ChangeShardZoneRequest, ConfigAcknowledgement> change_shard_zone{413};
+inline constexpr rpc::Method<UpdateZoneRangeRequest, CollectionChangeReply> update_zone_range{414};
 inline constexpr rpc::Method<ChangeUserRequest, ConfigAcknowledgement> change_user{333};
 inline constexpr rpc::Method<AwaitRevocationsRequest, ConfigAcknowledgement> await_revocations{420};
 inline constexpr rpc::Method<RecoverCatalogRequest, RecoverCatalogReply> recover_catalog{334};

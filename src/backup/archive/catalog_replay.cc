@@ -74,6 +74,7 @@ Status CatalogReplay::apply_collection(const config::CollectionChange& change, H
   }
   *backup.mutable_metadata() = config::get_built_metadata(record);
   backup.set_is_balancing_disabled(record.is_balancing_disabled());
+  *backup.mutable_zone_ranges() = record.zone_ranges();
   if (is_known && (!has_new_map || !change.renamed_from().empty())) return {};
   backup.clear_ranges();
   if (!change.delta().has_metadata()) {

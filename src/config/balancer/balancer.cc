@@ -4,6 +4,8 @@
 #include <ranges>
 
 #include "config/balancer/boundary_policy.h"
+#include "config/balancer/zone_statistics.h"
+#include "config/commands/zone_plans.h"
 #include "config/reconciliation/catalog_verifier.h"
 #include "messages/shard_methods.h"
 #include "runtime/executor.h"
@@ -127,7 +129,7 @@ bool Balancer::may_need_change(const Collection& collection,
   if (std::ranges::any_of(owners, is_draining)) return true;
   if (!is_balancing_enabled(collection)) return false;
   const ClusterStatistics::Totals totals = statistics.get_totals(table.get_incarnation());
-  return table.get_range_count() > owners.size() ||
+  return table.get_range_count() > owners.size() || !collection.record.zone_ranges().empty() ||
          totals.operations_per_second > options_.min_load_difference ||
          totals.document_bytes >
              std::min(options_.min_size_difference_bytes, options_.max_range_bytes);
@@ -138,11 +140,66 @@ Task<> Balancer::balance_collection(const Collection& collection,
   const RoutingVersion settled_version = update_version_history(collection);
   std::vector<ShardReport> reports = make_reports(collection, statistics);
   update_load_history(collection, reports);
-  const bool is_sharded = collection.record.metadata().is_sharded();
-  start_transfers(collection, plan_draining(options_, is_sharded, reports), true);
+  if (collection.record.zone_ranges().empty()) {
+    balance_zone(collection, "", reports);
+  } else {
+    balance_zones(collection, reports);
+  }
   if (!is_balancing_enabled(collection)) co_return;
-  if (is_window_open()) start_transfers(collection, plan_balancing(options_, reports), false);
+  for (ShardReport& report : reports) report.is_available &= !busy_shards_.contains(report.shard);
   co_await adjust_boundaries(collection.make_reference(), reports, settled_version);
+}
+
+void Balancer::balance_zones(const Collection& collection,
+                             const std::vector<ShardReport>& reports) {
+  std::vector<std::map<std::string, messages::CollectionStatistics>> parts;
+  std::set<std::string> zones;
+  for (const ShardReport& report : reports) {
+    parts.push_back(divide_by_zone(*report.statistics, collection.record.zone_ranges()));
+    for (const auto& [zone, part] : parts.back()) zones.insert(zone);
+  }
+  // The keys outside every zone come last.
+  for (const std::string& zone : zones | std::views::reverse) {
+    std::vector<ShardReport> zone_reports = reports;
+    for (std::size_t index = 0; index < reports.size(); ++index) {
+      ShardReport& report = zone_reports[index];
+      const auto part = parts[index].find(zone);
+      report.statistics = part == parts[index].end()
+                              ? &messages::CollectionStatistics::default_instance()
+                              : &part->second;
+      report.sustained_load =
+          std::min(report.sustained_load, report.statistics->operations_per_second());
+      report.is_available &= !busy_shards_.contains(report.shard);
+    }
+    balance_zone(collection, zone, std::move(zone_reports));
+  }
+}
+
+void Balancer::balance_zone(const Collection& collection, const std::string& zone,
+                            std::vector<ShardReport> reports) {
+  const bool is_enabled = is_balancing_enabled(collection) && is_window_open();
+  std::set<ShardId> misplaced_shards;
+  std::erase_if(reports, [&](ShardReport& report) {
+    if (zone.empty() || report.is_draining ||
+        is_in_zone(context_.catalog.shards.at(report.shard), zone)) {
+      return false;
+    }
+    if (!is_enabled || report.statistics->segments().empty()) return true;
+    misplaced_shards.insert(report.shard);
+    report.is_draining = true;
+    return false;
+  });
+  const bool is_sharded = collection.record.metadata().is_sharded();
+  for (Transfer& transfer : plan_draining(options_, is_sharded, reports)) {
+    const bool is_misplaced = misplaced_shards.contains(transfer.donor);
+    for (Move& move : transfer.moves) {
+      if (is_misplaced) move.reason = fmt::format("the donor is not in zone {}", zone);
+    }
+    start_transfer(collection, std::move(transfer), !is_misplaced);
+  }
+  if (!is_enabled) return;
+  for (Transfer& transfer : plan_balancing(options_, reports))
+    start_transfer(collection, std::move(transfer), false);
 }
 
 RoutingVersion Balancer::update_version_history(const Collection& collection) {
@@ -204,13 +261,10 @@ std::vector<ShardReport> Balancer::make_reports(const Collection& collection,
   return reports;
 }
 
-void Balancer::start_transfers(const Collection& collection, std::vector<Transfer> transfers,
-                               bool is_draining) {
-  for (Transfer& transfer : transfers) {
-    if (transfers_.get_task_count() >= options_.max_concurrent_migrations) return;
-    for (const ShardId shard : list_shards(transfer)) busy_shards_.insert(shard);
-    transfers_.spawn(run_transfer(collection.make_reference(), std::move(transfer), is_draining));
-  }
+void Balancer::start_transfer(const Collection& collection, Transfer transfer, bool is_draining) {
+  if (transfers_.get_task_count() >= options_.max_concurrent_migrations) return;
+  for (const ShardId shard : list_shards(transfer)) busy_shards_.insert(shard);
+  transfers_.spawn(run_transfer(collection.make_reference(), std::move(transfer), is_draining));
 }
 
 Task<> Balancer::run_transfer(messages::CollectionReference reference, Transfer transfer,

@@ -50,8 +50,12 @@ class Balancer {
   void update_load_history(const Collection& collection, std::vector<ShardReport>& reports);
   std::vector<ShardReport> make_reports(const Collection& collection,
                                         const ClusterStatistics& statistics) const;
-  void start_transfers(const Collection& collection, std::vector<Transfer> transfers,
-                       bool is_draining);
+  // Treats each zone as a collection on that zone's shards.
+  void balance_zones(const Collection& collection, const std::vector<ShardReport>& reports);
+  // `reports` describe the keys of `zone`.
+  void balance_zone(const Collection& collection, const std::string& zone,
+                    std::vector<ShardReport> reports);
+  void start_transfer(const Collection& collection, Transfer transfer, bool is_draining);
   Task<> run_transfer(messages::CollectionReference reference, Transfer transfer, bool is_draining);
   Task<Status> move_interval(const messages::CollectionReference& reference, const Move& move,
                              bool is_draining);

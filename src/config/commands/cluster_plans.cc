@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 
+#include "config/commands/zone_plans.h"
 #include "messages/shard_record.h"
 
 namespace waybill::config {
@@ -29,6 +30,7 @@ CatalogChange record_membership(const Catalog& catalog, const ShardRecord& previ
   ShardRecord shard = messages::make_shard_record(replica_set);
   shard.set_id(previous.id());
   shard.set_is_draining(previous.is_draining());
+  *shard.mutable_zones() = previous.zones();
   for (messages::ShardMember& member : *shard.mutable_members()) {
     const auto known =
         std::ranges::find(previous.members(), member.name(), &messages::ShardMember::name);
@@ -65,6 +67,8 @@ Plan start_draining(const Catalog& catalog, ShardRecord shard) {
     return make_error(ErrorCode::illegal_operation, "cannot remove '{}', which is the last shard",
                       shard.name());
   }
+  for (const std::string& zone : shard.zones())
+    RETURN_IF_ERROR(require_other_zone_shard(catalog, shard, zone));
   CatalogChange change;
   for (const auto& [name, database] : catalog.databases) {
     if (database.primary_shard_id() != shard.id()) continue;

@@ -11,6 +11,7 @@
 #include "config/commands/range_plans.h"
 #include "config/commands/rename_plans.h"
 #include "config/commands/user_plans.h"
+#include "config/commands/zone_plans.h"
 #include "config/reconciliation/catalog_recovery.h"
 #include "config/reconciliation/catalog_verifier.h"
 #include "config/reconciliation/shard_repair.h"
@@ -62,6 +63,8 @@ CommandService::CommandService(const Context& context, rpc::Server& server,
   add_handler(server, methods::split_ranges, &CommandService::split_ranges);
   add_handler(server, methods::merge_ranges, &CommandService::merge_ranges);
   add_handler(server, methods::move_range, &CommandService::move_range);
+  add_handler(server, methods::update_zone_range, &CommandService::update_zone_range);
+  add_planner(server, methods::change_shard_zone, CommandKind::single_change, &plan_shard_zone);
   server.register_handler(methods::read_inherited_marks, [this](auto&& request) {
     return admit_request(waiting_mark_request_count_,
                          marks_.read_inherited_marks(request, get_request_deadline()));
@@ -304,6 +307,14 @@ CommandService::ChangeReply CommandService::merge_ranges(
   co_return co_await change_referenced(
       request, CommandKind::single_change,
       [&](const Collection& collection) { return plan_merge(catalog_, collection, interval); });
+}
+
+CommandService::ChangeReply CommandService::update_zone_range(
+    const messages::UpdateZoneRangeRequest& request) {
+  co_return co_await change_referenced(
+      request, CommandKind::single_change, [&](const Collection& collection) {
+        return plan_zone_range(catalog_, collection, request.range());
+      });
 }
 
 CommandService::ChangeReply CommandService::move_range(const messages::MoveRangeRequest& request) {

@@ -55,6 +55,7 @@ class CommandService {
   ChangeReply modify_collection(const messages::ModifyCollectionRequest& request);
   ChangeReply split_ranges(const messages::SplitRangesRequest& request);
   ChangeReply merge_ranges(const messages::MergeRangesRequest& request);
+  ChangeReply update_zone_range(const messages::UpdateZoneRangeRequest& request);
   ChangeReply move_range(const messages::MoveRangeRequest& request);
   Task<Result<messages::MigrationDecision>> decide_migration(
       const messages::DecideMigrationRequest& request);

@@ -374,6 +374,7 @@ messages::CollectionSummary summarize_collection(const Collection& collection) {
   summary.set_routing_version(to_underlying(collection.get_table().get_version()));
   summary.set_range_count(collection.get_table().get_range_count());
   summary.set_is_balancing_disabled(record.is_balancing_disabled());
+  *summary.mutable_zone_ranges() = record.zone_ranges();
   summary.set_creation_time(record.creation_time());
   if (record.has_origin()) *summary.mutable_origin() = record.origin();
   for (const routing::IndexDefinition& index : get_building_indexes(record)) {

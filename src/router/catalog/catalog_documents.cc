@@ -24,6 +24,11 @@ std::string describe_shard(const messages::ShardRecord& shard) {
   document::Builder builder;
   builder.append_string("_id", shard.name()).append_string("host", host).append_int32("state", 1);
   if (shard.is_draining()) builder.append_boolean("draining", true);
+  if (!shard.zones().empty()) {
+    builder.begin_array("tags");
+    for (const std::string& zone : shard.zones()) builder.append_string("", zone);
+    builder.end_nested();
+  }
   return builder.finish();
 }
 

@@ -106,6 +106,32 @@ Task<Result<Documents>> read_chunks(Context& context, DocumentView filter) {
   co_return documents;
 }
 
+Task<Result<Documents>> read_tags(Context& context) {
+  CO_ASSIGN_OR_RETURN(const auto catalog, co_await list_collections(context, ""));
+  Documents documents;
+  for (const messages::CollectionSummary& collection : catalog.collections()) {
+    const routing::CollectionMetadata& metadata = collection.metadata();
+    if (collection.zone_ranges().empty()) continue;
+    CO_ASSIGN_OR_RETURN(const auto pattern,
+                        document::ShardKeyPattern::parse(DocumentView(metadata.shard_key())));
+    for (const messages::ZoneRange& range : collection.zone_ranges()) {
+      CO_ASSIGN_OR_RETURN(const std::string min, pattern.decode_bound(range.min()));
+      CO_ASSIGN_OR_RETURN(const std::string max, pattern.decode_bound(range.max()));
+      documents.push_back(
+          document::Builder()
+              .append_object_id("_id", document::make_object_id(metadata.incarnation(),
+                                                                compute_checksum(range.min())))
+              .append_string("ns", metadata.name())
+              .append_document("min", DocumentView(min))
+              .append_document("max", DocumentView(max))
+              .append_string("tag", range.zone())
+              .finish());
+      co_await yield_if_needed(context.services.runtime);
+    }
+  }
+  co_return documents;
+}
+
 Task<Result<Documents>> read_settings(Context& context) {
   const messages::ConfigureBalancerRequest request;
   CO_ASSIGN_OR_RETURN(
@@ -160,6 +186,7 @@ Task<Result<Documents>> read_config_collection(Context& context, std::string_vie
   if (name == "config.databases") co_return co_await read_databases(context);
   if (name == "config.collections") co_return co_await read_collections(context);
   if (name == "config.chunks") co_return co_await read_chunks(context, filter);
+  if (name == "config.tags") co_return co_await read_tags(context);
   if (name == "config.settings") co_return co_await read_settings(context);
   if (name == "config.changelog") co_return co_await read_changelog(context);
   Documents documents;

@@ -178,7 +178,52 @@ Task<Status> check_shard_key_collation(Context& context,
                        context.request.collection_name);
 }
 
+// As in MongoDB, `bound` may have only the first fields of the shard key, and the others are
+// MinKey.
+Result<std::string> encode_zone_bound(const ShardKeyPattern& pattern, DocumentView bound) {
+  document::Builder completed;
+  auto field = bound.begin();
+  bool is_prefix = !bound.empty();
+  for (const auto& [path, kind] : pattern.get_document()) {
+    if (field == bound.end()) {
+      completed.append_value(path, document::min_key_value);
+      continue;
+    }
+    is_prefix &= field->name == path;
+    completed.append_value(path, field->value);
+    ++field;
+  }
+  if (is_prefix && field == bound.end())
+    return pattern.encode_bound(DocumentView(completed.finish()));
+  return make_error(ErrorCode::shard_key_not_found, "the bound {} is no prefix of the shard key {}",
+                    document::to_json(bound), document::to_json(pattern.get_document()));
+}
+
+Status encode_zone_range(Arguments& arguments, const ShardKeyPattern& pattern,
+                         messages::UpdateZoneRangeRequest& request) {
+  arguments.require_fields({"min", "max"});
+  const DocumentView min = arguments.get_document("min");
+  const DocumentView max = arguments.get_document("max");
+  const ValueView zone = arguments.get_value("zone");
+  RETURN_IF_ERROR(arguments.finish());
+  if (!zone.is_null() && (!zone.is_string() || zone.as_string().empty())) {
+    return make_error(ErrorCode::bad_value,
+                      "updateZoneKeyRange.zone must be a zone's name, or null to remove the range");
+  }
+  messages::ZoneRange& range = *request.mutable_range();
+  if (zone.is_string()) range.mutable_zone()->assign(zone.as_string());
+  ASSIGN_OR_RETURN(*range.mutable_min(), encode_zone_bound(pattern, min));
+  ASSIGN_OR_RETURN(*range.mutable_max(), encode_zone_bound(pattern, max));
+  if (range.min() < range.max()) return {};
+  return make_error(ErrorCode::bad_value, "updateZoneKeyRange: min must be below max");
+}
+
 }  // namespace
+
+Task<Status> run_update_zone_key_range(Context& context) {
+  CO_RETURN_IF_ERROR(co_await require_finalized_upgrade(context, "updateZoneKeyRange"));
+  co_return co_await change_ranges(context, methods::update_zone_range, encode_zone_range);
+}
 
 Task<Status> run_enable_sharding(Context& context) {
   const ValueView target = context.request.target;

@@ -5,6 +5,7 @@
 #include "router/catalog/catalog_documents.h"
 #include "router/commands/handlers.h"
 #include "router/dispatch/config_calls.h"
+#include "router/protocol/namespace_name.h"
 #include "router/write/write_command.h"
 #include "runtime/network.h"
 
@@ -67,7 +68,29 @@ Task<Status> set_collection_balancing(Context& context) {
   co_return {};
 }
 
+Task<Status> change_shard_zone(Context& context, bool is_addition) {
+  Arguments& arguments = context.request.arguments;
+  const ValueView name = context.request.target;
+  if (!name.is_string()) arguments.record_type_error(context.request.name, name, "string");
+  arguments.require_fields({"zone"});
+  messages::ChangeShardZoneRequest request;
+  request.mutable_zone()->assign(arguments.get_string("zone"));
+  CO_RETURN_IF_ERROR(arguments.finish());
+  CO_RETURN_IF_ERROR(check_name_is_utf8(request.zone()));
+  CO_RETURN_IF_ERROR(co_await require_finalized_upgrade(context, context.request.name));
+  request.mutable_shard_name()->assign(name.as_string());
+  request.set_is_addition(is_addition);
+  CO_RETURN_IF_ERROR(co_await call_config(context, methods::change_shard_zone, request));
+  co_return {};
+}
+
 }  // namespace
+
+Task<Status> run_add_shard_to_zone(Context& context) { return change_shard_zone(context, true); }
+
+Task<Status> run_remove_shard_from_zone(Context& context) {
+  return change_shard_zone(context, false);
+}
 
 Task<Status> run_list_shards(Context& context) {
   CO_RETURN_IF_ERROR(context.request.arguments.finish());
