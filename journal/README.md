@@ -42,6 +42,8 @@ The files describe the code at the time of the decision. [bugs/](bugs) has one w
 - [Evidence of a loss from outside the disks](commit_evidence.md)
 - [Replacing dead members without an operator](spares.md)
 - [Zones: preferred primaries, near reads and a sole survivor](zones.md)
+- [A copy in another region, and pinned key ranges](regions.md)
+- [Changing settings and credentials on running nodes](live_settings.md)
 - [The cluster's UUID and version](cluster_identity.md)
 - [Few syncs and few messages per write](group_commit.md)
 - [Shipping the log as a stream](log_shipping.md)

@@ -49,6 +49,20 @@ answered only while they had a primary. A tester (a model) rebooted three former
 A removed member used to learn that from a refused vote. That fails if its disk is empty, or its peers have been replaced too. The catalog now lists the last 64 retirements, and each member asks every 10 s, or every second while
 it has no primary. The answer requires a primary of the set that does not list the member, because a set without one may still need that disk.
 
+## A spare that runs but never catches up
+
+On too small a disk a spare fails its copy and begins it again, so it always answers and always shows activity.
+
+| Rule | Outcome |
+|---|---|
+| A deadline for the whole replacement | A terabyte takes hours, and a megabyte seconds. |
+| Count `rebuild_failed` | Misses a spare whose link drops its pulls, or that pulls more slowly than the set commits. |
+| **Only a new record is progress: more bytes copied, or fewer entries missing** | Chosen. A complete copy adds the time to verify it at 8 MiB/s, during which a member reports nothing. |
+
+The cause may be the primary, whose every copy would fail, and a retired spare needs an operator. So at most two are given up per dead member, and only while another could take over.
+
+We also suspected that trimming outruns a rebuild when the log holds 32 KiB. A scenario holds the copy for 3 s under writes, and the checkpoint's pin keeps the log.
+
 ## Cost
 
 Without spares, the config primary asks each member for its status every 10 s; with them, every second.

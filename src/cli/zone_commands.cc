@@ -141,7 +141,9 @@ void register_member_commands(ClusterCommands& commands) {
   add.add_option("--with", arguments.replacement, "The running, empty member")
       ->type_name("NAME=HOST:PORT")
       ->required();
-  add.add_flag("--non-voting", "A set has three voters, so this is the only kind")->required();
+  add.add_flag("--non-voting")
+      ->description("A set has three voters, so this is the only kind")
+      ->required();
 
   CLI::App& remove =
       commands.add_command("remove-member", "Remove a non-voting member", remove_member);

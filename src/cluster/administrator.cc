@@ -291,7 +291,9 @@ Status Administrator::update_registration(const replication::ReplicaSet& shard) 
   };
   ASSIGN_OR_RETURN(const messages::ListShardsReply list, list_current_shards());
   if (!is_listed(list)) return {};
-  Status status = send_registration(shard, list, {});
+  messages::AddShardRequest request;
+  request.set_is_member_update(true);
+  Status status = send_registration(shard, list, std::move(request));
   if (status.ok()) return status;
   // The config service refuses the request if the listed shard has been removed since.
   const Result<messages::ListShardsReply> later_list = list_current_shards();

@@ -301,6 +301,8 @@ std::string LocalCluster::describe_nodes() {
     problems.push_back({false, routers[index].name + " is unreachable"});
   }
   node::append_cluster_fields(builder.end_nested(), reports);
+  node::append_settings(
+      builder, get_runtime().run_task(administrator_->get_observer().list_settings(reports)));
   node::append_replacements(
       builder, get_runtime().run_task(administrator_->get_observer().list_spares(reports)),
       problems);

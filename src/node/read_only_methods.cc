@@ -2,6 +2,7 @@
 
 #include "messages/change_reader.h"
 #include "messages/config_methods.h"
+#include "messages/lost_ranges.h"
 #include "messages/node_methods.h"
 #include "messages/router_relay_methods.h"
 #include "messages/settings_methods.h"

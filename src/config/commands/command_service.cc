@@ -75,6 +75,10 @@ CommandService::CommandService(const Context& context, rpc::Server& server,
   });
   server.register_handler(methods::add_shard, [this](auto&& request) {
     if (request.accepts_data_loss()) context_.verifier.exclude_lost_shard(request.name());
+    if (request.is_member_update() && catalog_.resolve_shard(request.name()).ok() &&
+        context_.verifier.check_catalog().ok()) {
+      return add_shard(request);
+    }
     return admit_request(waiting_command_count_, add_shard(request));
   });
   add_handler(server, methods::remove_shard, &CommandService::remove_shard);

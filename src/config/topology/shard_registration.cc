@@ -88,6 +88,7 @@ Task<Result<messages::ShardRecord>> answer_without_claim(const Context& context,
   messages::ShardRecord shard;
   CommandRunner::Command command{request.identity(), CommandKind::single_change, planner, &shard};
   command.added_shard = request.name();
+  command.needs_witnesses = !request.is_member_update();
   CO_RETURN_IF_ERROR(co_await commands.run_command(std::move(command)));
   co_return shard;
 }
@@ -144,6 +145,7 @@ Task<Result<messages::ShardRecord>> register_shard(const Context& context, Comma
   const auto planner = [&] { return plan_addition(catalog, request, replica_set, shard); };
   CommandRunner::Command command{request.identity(), CommandKind::single_change, planner, &shard};
   command.added_shard = request.name();
+  command.needs_witnesses = !request.is_member_update();
   CO_RETURN_IF_ERROR(co_await commands.run_command(std::move(command)));
   co_return shard;
 }

@@ -14,9 +14,13 @@ constexpr int spare_count = 6;
 
 class SpareScenario : public Scenario {
  protected:
-  SpareScenario()
-      : Scenario([](node::Settings& settings) { settings.config.dead_member_timeout = 3s; },
-                 newest_cluster_version, spare_count) {}
+  explicit SpareScenario(void (*adjust_settings)(node::Settings&) = nullptr)
+      : Scenario(
+            [adjust_settings](node::Settings& settings) {
+              settings.config.dead_member_timeout = 3s;
+              if (adjust_settings != nullptr) adjust_settings(settings);
+            },
+            newest_cluster_version, spare_count) {}
 
   // Returns no members if the set has no primary.
   replication::ReplicaSet get_members(const std::string& set_name) {
@@ -166,6 +170,43 @@ TEST_F(SpareScenario, FormerSpareThatLosesItsDiskResumesItsRole) {
     wait_until("the spare serves", [&] { return spare.is_serving(); });
     EXPECT_EQ(spare.get_status().replica_set().name(), set_name);
   }
+}
+
+// The set's log holds a fraction of a second of its writes.
+class SmallLogSpareScenario : public SpareScenario {
+ protected:
+  SmallLogSpareScenario()
+      : SpareScenario([](node::Settings& settings) {
+          settings.replication.log_window_bytes = 32 * kibibyte;
+          settings.replication.min_segment_bytes = 4 * kibibyte;
+        }) {}
+
+  Task<bool> write_until_stopped(Client& client, Key key) {
+    while (!is_stopped_) {
+      co_await write_key(client, key, Action::upsert);
+      co_await sleep_for(cluster_.get_client_runtime(), 20ms);
+    }
+    co_return true;
+  }
+
+  bool is_stopped_ = false;
+};
+
+TEST_F(SmallLogSpareScenario, CopyThatOutlastsTheLogWindowFinishesUnderWrites) {
+  std::vector<Pending<bool>> writers;
+  for (Key key = 0; key < 8; ++key)
+    writers.push_back(start_task(write_until_stopped(connect_client(0), key)));
+  MessageRule& chunks = intercept_requests(replication::read_chunk_method.id, MessageAction::delay);
+  Process& dead = *get_followers("shard0")[0];
+  dead.kill();
+  wait_for_match(chunks);
+  world_.run_for(3s);
+  EXPECT_GT(wait_for_primary("shard0").get_status().log_bytes(), 64 * kibibyte);
+  chunks.release();
+  wait_for_replacement(dead);
+  EXPECT_TRUE(replication::is_voter(get_members("shard0"), "spare-0"));
+  is_stopped_ = true;
+  for (const Pending<bool>& writer : writers) finish_task(writer);
 }
 
 enum class Step : std::uint8_t { logged, learner, voter };

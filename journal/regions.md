@@ -1,0 +1,29 @@
+# A copy in another region, and pinned key ranges
+
+## Non-voting members
+
+A voter in a far region costs nothing while the two near ones answer, but becomes the write path when one of them fails. Five voters would also break the proof that a recovering member needs, which holds for at most four.
+
+A non-voting member is therefore the learner of a replacement that is never promoted. Replication already counted learners in no quorum. What had to change was every place that took a fourth member for a replacement in progress: the spares' policy,
+the two shortcuts that ask only one follower, the four slots of the restart marker, and the count of former members that `reset-shard` needs.
+
+| Bound on its lag | Outcome |
+|---|---|
+| Heartbeats, as for a voter | Wrong. A voter and the primary together intersect every quorum, but a deposed primary can still reach the copy. |
+| The primary confirms each heartbeat with a quorum exchange | An exchange per heartbeat on every set, also without readers. |
+| **The copy asks for a confirmed commit index** | Chosen; a lagging voter already did. It asks in the background from a quarter of the bound on, so steady readers do not wait for the round trip. |
+
+Only `force-members` promotes it. The markers of the voters do not hold its disk epochs, so a promotion by `replace-member` would need a proof of its own.
+
+`force-members` ended by registering the new members, which waited until the shards had confirmed the catalog. After the loss of a region no other shard has a primary yet. An update of a registered shard's members now waits for nobody, like the config
+primary's own polls.
+
+## Pinned key ranges
+
+| Option | Outcome |
+|---|---|
+| Give each policy a constraint on its recipients | Three policies change, and a zone on one small shard looks like an imbalance for ever. |
+| Scan the routing table for misplaced ranges | Up to 500,000 ranges in each round, and no sizes by which to bound a move. |
+| **Divide each shard's statistics by zone, and run the unchanged policies on each part** | Chosen. A shard outside the zone looks like one that is being removed. |
+
+The ranges are in the collection's record, so a rename, a drop and a backup carry them. The shards do not log them, and `recover-config` forgets them as it does `noBalance`.
