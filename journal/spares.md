@@ -61,7 +61,7 @@ On too small a disk a spare fails its copy and begins it again, so it always ans
 
 The cause may be the primary, whose every copy would fail, and a retired spare needs an operator. So at most two are given up per dead member, and only while another could take over.
 
-We also suspected that trimming outruns a rebuild when the log holds 32 KiB. A scenario holds the copy for 3 s under writes, and the checkpoint's pin keeps the log.
+We also suspected that trimming outruns a rebuild when the log holds 32 KiB. A scenario holds the copy for 3 s under writes, in which the log passes the checkpoint, and the spare still finishes, because it pulls the entries meanwhile.
 
 ## Cost
 

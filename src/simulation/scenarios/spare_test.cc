@@ -200,8 +200,10 @@ TEST_F(SmallLogSpareScenario, CopyThatOutlastsTheLogWindowFinishesUnderWrites) {
   Process& dead = *get_followers("shard0")[0];
   dead.kill();
   wait_for_match(chunks);
+  const Process& primary = wait_for_primary("shard0");
+  const std::uint64_t checkpoint_bound = primary.get_status().last_index();
   world_.run_for(3s);
-  EXPECT_GT(wait_for_primary("shard0").get_status().log_bytes(), 64 * kibibyte);
+  EXPECT_GT(primary.get_status().first_index(), checkpoint_bound);
   chunks.release();
   wait_for_replacement(dead);
   EXPECT_TRUE(replication::is_voter(get_members("shard0"), "spare-0"));
