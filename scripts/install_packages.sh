@@ -15,7 +15,7 @@ for group in "$@"; do
     optimize) packages+=(bolt-19 libbolt-19-dev libclang-rt-19-dev lld-19 llvm-19) ;;
     test)
       packages+=(bzip2 ca-certificates chromium curl dpkg-dev e2fsprogs file gcc git iproute2
-        nftables procps python3 xfsprogs zstd)
+        nftables procps python3 systemd xfsprogs zstd)
       command -v npm >/dev/null || packages+=(nodejs npm)
       ;;
     lint) packages+=(clang-format-19 clang-tidy-19 libclang-rt-19-dev shellcheck) ;;

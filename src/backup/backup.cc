@@ -271,6 +271,15 @@ Task<Status> verify_backup(Runtime& runtime, const std::string& directory, Manif
   return run_in_parallel(runtime, std::move(checks));
 }
 
+std::uint64_t compute_backup_checksum(const Manifest& manifest) {
+  std::uint64_t checksum = manifest.time();
+  for (const CollectionBackup& collection : manifest.collections()) {
+    for (const DocumentFile& file : collection.files())
+      checksum = compute_checksum(file.SerializeAsString(), checksum);
+  }
+  return checksum;
+}
+
 std::uint64_t count_bytes(const Manifest& manifest) {
   return sum_files(manifest, &DocumentFile::size);
 }

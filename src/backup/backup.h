@@ -20,6 +20,10 @@ Task<Result<Manifest>> create_backup(ClusterAccess cluster, std::string director
 Task<Status> verify_backup(Runtime& runtime, const std::string& directory, Manifest& manifest,
                            Progress& progress);
 
+// Identifies a backup by its time and its files. Two roll-forwards to one time may divide the same
+// documents among their files differently.
+std::uint64_t compute_backup_checksum(const Manifest& manifest);
+
 std::uint64_t count_bytes(const Manifest& manifest);
 std::uint64_t count_documents(const Manifest& manifest);
 

@@ -46,12 +46,21 @@ void add_document(DocumentFile& summary, std::string_view document) {
 
 Status create_empty_directory(FileSystem& file_system, const std::string& directory) {
   RETURN_IF_ERROR(file_system.create_directories(directory));
+  // What replace_file leaves if the first record of the progress is interrupted.
+  RETURN_IF_ERROR(file_system.remove_path(get_progress_path(directory) + ".tmp"));
+  RETURN_IF_ERROR(file_system.remove_path(get_roll_forward_progress_path(directory) + ".tmp"));
   ASSIGN_OR_RETURN(std::vector<std::string> names, file_system.list_directory(directory));
   std::erase(names, lock_file_name);
   if (names.empty()) return {};
-  ASSIGN_OR_RETURN(const bool is_resumable, file_system.path_exists(get_progress_path(directory)));
+  const auto has_file = [&](const std::string& path) {
+    return std::ranges::count(names, path.substr(directory.size() + 1)) > 0;
+  };
   return make_error(ErrorCode::invalid_options, "the output directory {} is not empty{}", directory,
-                    is_resumable ? "; 'waybill backup --resume' continues the backup in it" : "");
+                    has_file(get_progress_path(directory))
+                        ? "; 'waybill backup --resume' continues the backup in it"
+                    : has_file(get_roll_forward_progress_path(directory))
+                        ? "; 'waybill roll-forward --resume' continues the roll-forward in it"
+                        : "");
 }
 
 Status write_record(FileSystem& file_system, const std::string& path,

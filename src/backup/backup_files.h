@@ -20,6 +20,10 @@ inline std::string get_progress_path(const std::string& directory) {
   return directory + "/progress";
 }
 
+inline std::string get_roll_forward_progress_path(const std::string& directory) {
+  return directory + "/roll-forward-progress";
+}
+
 // Creates the directory. Fails if it holds more than the lock file.
 Status create_empty_directory(FileSystem& file_system, const std::string& directory);
 

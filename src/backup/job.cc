@@ -94,14 +94,18 @@ Task<Status> save_record(Runtime& runtime, std::string path,
   });
 }
 
-Task<Status> run_with_checkpoints(Runtime& runtime, Task<Status> task, const std::string& path,
-                                  const google::protobuf::MessageLite& record) {
+Task<Status> run_beside(Runtime& runtime, Task<Status> task, Task<Status> companion) {
   Status status;
   TaskGroup group(runtime);
   group.spawn(record_failure(std::move(task), status));
-  group.spawn(record_failure(save_periodically(runtime, path, record), status));
+  group.spawn(record_failure(std::move(companion), status));
   co_await group.wait_until_below(2);
   co_return status;
+}
+
+Task<Status> run_with_checkpoints(Runtime& runtime, Task<Status> task, const std::string& path,
+                                  const google::protobuf::MessageLite& record) {
+  return run_beside(runtime, std::move(task), save_periodically(runtime, path, record));
 }
 
 }  // namespace waybill::backup

@@ -58,6 +58,9 @@ Task<Status> run_in_parallel(Runtime& runtime, std::vector<Task<Status>> tasks,
 Task<Status> save_record(Runtime& runtime, std::string path,
                          const google::protobuf::MessageLite& record);
 
+// Runs `task` and the endless `companion`, until either fails or `task` ends.
+Task<Status> run_beside(Runtime& runtime, Task<Status> task, Task<Status> companion);
+
 // Runs `task`, and saves `record` every two seconds meanwhile. Fails if either does.
 Task<Status> run_with_checkpoints(Runtime& runtime, Task<Status> task, const std::string& path,
                                   const google::protobuf::MessageLite& record);

@@ -270,16 +270,6 @@ class CollectionRestore {
   CollectionLoader loader_;
 };
 
-// Two roll-forwards to one time may divide the same documents among their files differently.
-std::uint64_t compute_backup_checksum(const Manifest& manifest) {
-  std::uint64_t checksum = manifest.time();
-  for (const CollectionBackup& collection : manifest.collections()) {
-    for (const DocumentFile& file : collection.files())
-      checksum = compute_checksum(file.SerializeAsString(), checksum);
-  }
-  return checksum;
-}
-
 // Returns the record of the interrupted restore, or else a new one.
 Task<Result<RestoreRecord>> load_record(ClusterAccess cluster, const Manifest& manifest,
                                         const std::string& path) {

@@ -98,7 +98,14 @@ Status run_roll_forward(const Arguments& arguments) {
   backup::RollForwardOptions options = arguments.options;
   ASSIGN_OR_RETURN(const backup::Manifest base,
                    backup::read_manifest(file_system, options.backup_directory));
-  if (arguments.time_text.empty()) {
+  std::optional<HybridTime> interrupted_time;
+  if (options.is_resumable) {
+    ASSIGN_OR_RETURN(interrupted_time,
+                     backup::find_interrupted_end_time(file_system, options.output_directory));
+  }
+  if (arguments.time_text.empty() && interrupted_time) {
+    options.end_time = *interrupted_time;
+  } else if (arguments.time_text.empty()) {
     ASSIGN_OR_RETURN(const backup::ArchiveSummary summary,
                      backup::summarize_archive(file_system, base, options.archive));
     fmt::print("The backup is of {}.\n", backup::format_time(HybridTime{base.time()}));
@@ -117,6 +124,7 @@ Status run_roll_forward(const Arguments& arguments) {
                    run_with_output_lock(file_system, options.output_directory, [&] {
                      return runtime.run_task(backup::roll_forward(runtime, base, options));
                    }));
+  if (interrupted_time) fmt::print("Continued the interrupted roll-forward.\n");
   fmt::print("Wrote {} collections and {} documents as of {}.\n", manifest.collections_size(),
              backup::count_documents(manifest), backup::format_time(options.end_time));
   return {};
@@ -168,6 +176,10 @@ void register_archive_commands(CLI::App& app, int& exit_code) {
       ->needs(output);
   roll.add_option("--collection", options.collection, "Write only this collection")
       ->type_name("DATABASE.NAME")
+      ->needs(output);
+  roll.add_flag("--resume", options.is_resumable,
+                "Continue an interrupted roll-forward in --output if there is one, and record the "
+                "progress for another attempt")
       ->needs(output);
   options.thread_count = std::clamp(std::thread::hardware_concurrency(), 1U, max_thread_count / 2);
   roll.add_option("--threads", options.thread_count, "How many shards or files to process at once")

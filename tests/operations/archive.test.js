@@ -5,6 +5,7 @@ import os from 'node:os';
 import path from 'node:path';
 import { test } from 'node:test';
 import { startCluster } from '../harness/cluster.js';
+import { FakeClock } from '../harness/fake_clock.js';
 import { reservePorts } from '../harness/ports.js';
 import { runProcess, startProcess, waitUntil, waybillBinary } from '../harness/process.js';
 import { createShardedCollection, listRanges, moveRange } from '../harness/sharding.js';
@@ -316,4 +317,49 @@ test('a gap or damage in the archive is an error, and a gap raises its metric', 
   await fixture.waitForArchive();
   assert.ok((await fixture.readMetric('waybill_archive_gap_timestamp_seconds')).some(Boolean));
   await assert.rejects(fixture.rollForward([]), /has a gap/);
+});
+
+test('pruning deletes the hours before a backup, which still rolls forward', async (context) => {
+  const fixture = await startArchivedCluster(context);
+  const { cluster, shipments } = fixture;
+  await fixture.waitForArchive();
+  const oldBackup = path.join(path.dirname(fixture.archive), 'old');
+  await runProcess(waybillBinary, [
+    'backup',
+    '--directory',
+    cluster.directory,
+    '--output',
+    oldBackup,
+  ]);
+  await shipments.insertOne({ _id: 1, depot: 1 });
+  await fixture.waitForArchive();
+  const hourSeconds = 3600;
+  const clock = new FakeClock(cluster, 'cluster', 3 * hourSeconds);
+  await clock.restartNodes(...(await cluster.getNodes()));
+  await waitUntil('the archive has passed two hours', async () => {
+    const times = await fixture.readMetric('waybill_archive_complete_timestamp_seconds');
+    return times.every((time) => time > Date.now() / 1000 + 2 * hourSeconds);
+  });
+  await shipments.insertOne({ _id: 2, depot: 5 });
+  await fixture.waitForArchive();
+  await fixture.takeBackup();
+  await shipments.insertOne({ _id: 3, depot: 5 });
+  await fixture.waitForArchive();
+
+  const base = path.join(path.dirname(fixture.archive), 'base');
+  const output = await runProcess(waybillBinary, [
+    ...['prune-archive', '--archive', fixture.archive, '--oldest-backup', base],
+  ]);
+  assert.match(output, /^Deleted [1-9]\d* files/);
+  const backup = await fixture.rollForward(['--resume']);
+  await fixture.restore(backup, '--collection', namespace, '--as', 'ravelo.copy');
+  const copy = fixture.client.db('ravelo').collection('copy');
+  assert.deepEqual(await findAll(copy), await findAll(shipments));
+  await assert.rejects(
+    runProcess(waybillBinary, [
+      ...['roll-forward', '--input', oldBackup, '--archive', fixture.archive],
+      ...['--output', `${oldBackup}-rolled`],
+    ]),
+    /lacks the changes/,
+  );
 });

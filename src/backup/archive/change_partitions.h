@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <mutex>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -12,36 +13,40 @@
 namespace waybill::backup {
 
 // Divides changes among temporary files by their document's _id, so that each part can be replayed
-// in memory. Every method blocks. Threads may add changes at once, and then drain different
-// partitions at once.
+// in memory. Every method blocks, and is thread-safe.
+//
+//   file  = (checksum:u64 size:u32 block)*          (little-endian)
+//   block = (size:u32 Change)*
 class ChangePartitions {
  public:
   // Each partition buffers at least this much, so that thousands of them still write large blocks.
   static constexpr std::size_t min_block_bytes = 64 << 10;
 
-  // `directory` exists.
-  ChangePartitions(FileSystem& file_system, std::string directory, std::size_t partition_count)
-      : file_system_(file_system), directory_(std::move(directory)), partitions_(partition_count) {}
+  // `directory` exists. Each partition continues its file after the given result of sync_partition,
+  // which is zero for a new one.
+  ChangePartitions(FileSystem& file_system, std::string directory,
+                   std::span<const std::uint64_t> file_bytes);
 
   Status add_change(const messages::Change& change);
-  // Visits the changes of one partition, and deletes its file.
-  Status drain_partition(std::size_t index, absl::FunctionRef<void(messages::Change)> visitor);
+  // Makes the changes so far durable, but not the file's name. Returns the file's size.
+  Result<std::uint64_t> sync_partition(std::size_t index);
+  Status visit_partition(std::size_t index, absl::FunctionRef<void(messages::Change)> visitor);
+  Status remove_partition(std::size_t index);
 
  private:
-  struct Block {
-    std::size_t size;
-    std::uint64_t checksum;
-  };
   struct Partition {
     std::mutex mutex;
-    // Serialized changes, each after its size.
+    // Empty, or the room for a header and the next block.
     std::string buffer;
-    // The content of the file. Each block was once the buffer.
-    std::vector<Block> blocks;
     std::uint64_t file_bytes = 0;
+    std::uint64_t synced_bytes = 0;
+    bool is_removed = false;
   };
 
   std::string get_path(std::size_t index) const;
+  // These two require the partition's mutex.
+  Status write_block(std::size_t index);
+  Result<std::string> read_block(std::size_t index, std::uint64_t offset) const;
 
   FileSystem& file_system_;
   std::string directory_;

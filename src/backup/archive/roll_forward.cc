@@ -1,6 +1,7 @@
 #include "backup/archive/roll_forward.h"
 
 #include <cmath>
+#include <set>
 
 #include "backup/archive/archive_files.h"
 #include "backup/archive/catalog_replay.h"
@@ -41,6 +42,18 @@ Status check_same_cluster(FileSystem& file_system, const Manifest& manifest,
                     archive);
 }
 
+Result<std::optional<RollForwardRecord>> read_progress(FileSystem& file_system,
+                                                       const std::string& directory) {
+  RollForwardRecord record;
+  const Status status = read_record(file_system, get_roll_forward_progress_path(directory), record);
+  if (status.ok()) return record;
+  if (status.error().code == ErrorCode::not_found) return std::nullopt;
+  return status.error();
+}
+
+// A *source* is a shard's changes or a file of the backup. One that was interrupted is added to the
+// partitions again from its start, because DocumentReplay ignores a repeated change.
+//
 // The const methods block, and run on several threads at once.
 class RollForward : public std::enable_shared_from_this<RollForward> {
  public:
@@ -54,18 +67,25 @@ class RollForward : public std::enable_shared_from_this<RollForward> {
   Task<Result<Manifest>> run_steps() {
     CO_RETURN_IF_ERROR(replay_catalog());
     CO_RETURN_IF_ERROR(select_collections());
-    CO_RETURN_IF_ERROR(create_empty_directory(file_system_, options_.output_directory));
-    CO_ASSIGN_OR_RETURN(const std::size_t partition_count, co_await count_partitions());
-    partitions_ = std::make_unique<ChangePartitions>(file_system_, options_.output_directory,
-                                                     partition_count);
-    CO_RETURN_IF_ERROR(co_await fill_partitions());
-    std::vector<Task<Status>> replays;
-    replays.reserve(partition_count);
-    for (std::size_t index = 0; index < partition_count; ++index)
-      replays.push_back(add_partition(index));
-    CO_RETURN_IF_ERROR(
-        co_await run_in_parallel(runtime_, std::move(replays), options_.thread_count));
-    CO_RETURN_IF_ERROR(write_manifest(file_system_, options_.output_directory, manifest_));
+    CO_ASSIGN_OR_RETURN(const bool is_resumed, resume_progress());
+    if (!is_resumed) {
+      CO_RETURN_IF_ERROR(create_empty_directory(file_system_, options_.output_directory));
+      CO_ASSIGN_OR_RETURN(const std::size_t partition_count, co_await count_partitions());
+      progress_.mutable_partition_bytes()->Resize(static_cast<int>(partition_count), 0);
+    }
+    partitions_ = std::make_unique<ChangePartitions>(
+        file_system_, options_.output_directory,
+        std::span(progress_.partition_bytes().data(), progress_.partition_bytes_size()));
+    if (options_.is_resumable) {
+      CO_RETURN_IF_ERROR(co_await save_progress());
+      CO_RETURN_IF_ERROR(co_await run_beside(runtime_, write_files(), save_periodically()));
+      CO_RETURN_IF_ERROR(co_await save_progress());
+    } else {
+      CO_RETURN_IF_ERROR(co_await write_files());
+    }
+    const std::string& directory = options_.output_directory;
+    CO_RETURN_IF_ERROR(write_manifest(file_system_, directory, manifest_));
+    CO_RETURN_IF_ERROR(file_system_.remove_path(get_roll_forward_progress_path(directory)));
     co_return std::move(manifest_);
   }
 
@@ -82,6 +102,74 @@ class RollForward : public std::enable_shared_from_this<RollForward> {
   Task<std::invoke_result_t<Function>> run_on_thread(Function function) {
     co_return co_await run_in_background(
         runtime_, ThreadPool::read, [self = shared_from_this(), function] { return function(); });
+  }
+
+  // Returns true if progress_ and manifest_ are now those of an interrupted roll-forward.
+  Result<bool> resume_progress() {
+    progress_.set_backup_checksum(compute_backup_checksum(base_));
+    progress_.set_collection(options_.collection);
+    if (!options_.is_resumable) return false;
+    ASSIGN_OR_RETURN(std::optional<RollForwardRecord> record,
+                     read_progress(file_system_, options_.output_directory));
+    if (!record) return false;
+    const Manifest& recorded = record->manifest();
+    const auto get_incarnation = [](const CollectionBackup& backup) {
+      return backup.metadata().incarnation();
+    };
+    if (record->backup_checksum() != progress_.backup_checksum() ||
+        record->collection() != options_.collection || recorded.time() != manifest_.time() ||
+        !std::ranges::equal(recorded.collections(), manifest_.collections(), {}, get_incarnation,
+                            get_incarnation)) {
+      return make_error(ErrorCode::invalid_options,
+                        "{} holds an interrupted roll-forward to {} with another --input, --before "
+                        "or --collection; repeat that command, or empty the directory",
+                        options_.output_directory, format_time(HybridTime{recorded.time()}));
+    }
+    for (const CollectionBackup& backup : recorded.collections())
+      *outputs_.at(get_incarnation(backup)) = backup;
+    *manifest_.mutable_last_entry_times() = recorded.last_entry_times();
+    progress_ = *std::move(record);
+    return true;
+  }
+
+  Task<Status> save_progress() {
+    RollForwardRecord record = progress_;
+    *record.mutable_manifest() = manifest_;
+    auto save = [self = shared_from_this(), record] { return self->write_progress(record); };
+    co_return co_await run_in_background(runtime_, ThreadPool::bulk, std::move(save));
+  }
+
+  Task<Status> save_periodically() {
+    while (true) {
+      co_await sleep_for(runtime_, options_.checkpoint_interval);
+      CO_RETURN_IF_ERROR(co_await save_progress());
+    }
+  }
+
+  Status write_progress(RollForwardRecord record) const {
+    const std::set<std::size_t> replayed(record.replayed_partitions().begin(),
+                                         record.replayed_partitions().end());
+    for (int index = 0; index < record.partition_bytes_size(); ++index) {
+      if (replayed.contains(index)) continue;
+      ASSIGN_OR_RETURN((*record.mutable_partition_bytes())[index],
+                       partitions_->sync_partition(index));
+    }
+    const std::string& directory = options_.output_directory;
+    RETURN_IF_ERROR(file_system_.sync_directory(directory));
+    RETURN_IF_ERROR(write_record(file_system_, get_roll_forward_progress_path(directory), record));
+    for (const std::size_t index : replayed) RETURN_IF_ERROR(partitions_->remove_partition(index));
+    return {};
+  }
+
+  Task<Status> write_files() {
+    CO_RETURN_IF_ERROR(co_await fill_partitions());
+    const std::set<std::size_t> replayed(progress_.replayed_partitions().begin(),
+                                         progress_.replayed_partitions().end());
+    std::vector<Task<Status>> replays;
+    for (int index = 0; index < progress_.partition_bytes_size(); ++index) {
+      if (!replayed.contains(index)) replays.push_back(add_partition(index));
+    }
+    co_return co_await run_in_parallel(runtime_, std::move(replays), options_.thread_count);
   }
 
   Status replay_catalog() {
@@ -163,18 +251,30 @@ class RollForward : public std::enable_shared_from_this<RollForward> {
   }
 
   Task<Status> fill_partitions() {
-    std::vector<Task<Status>> tasks;
+    std::vector<Task<Status>> sources;
     for (const CatalogReplay::Shard& shard : catalog_.get_shards())
-      tasks.push_back(run_on_thread([this, &shard] { return add_changes(shard); }));
+      sources.push_back(run_on_thread([this, &shard] { return add_changes(shard); }));
     for (const CollectionBackup& backup : base_.collections()) {
       const std::uint64_t incarnation = backup.metadata().incarnation();
       if (!outputs_.contains(incarnation)) continue;
       for (const DocumentFile& file : backup.files()) {
-        tasks.push_back(run_on_thread(
+        sources.push_back(run_on_thread(
             [this, incarnation, &file] { return add_base_documents(incarnation, file); }));
       }
     }
+    const std::set<std::size_t> finished(progress_.finished_sources().begin(),
+                                         progress_.finished_sources().end());
+    std::vector<Task<Status>> tasks;
+    for (std::size_t index = 0; index < sources.size(); ++index) {
+      if (!finished.contains(index)) tasks.push_back(add_source(index, std::move(sources[index])));
+    }
     return run_in_parallel(runtime_, std::move(tasks), options_.thread_count);
+  }
+
+  Task<Status> add_source(std::size_t index, Task<Status> source) {
+    CO_RETURN_IF_ERROR(co_await source);
+    progress_.add_finished_sources(index);
+    co_return Status();
   }
 
   Task<Status> add_partition(std::size_t index) {
@@ -188,6 +288,7 @@ class RollForward : public std::enable_shared_from_this<RollForward> {
         range.set_document_bytes(range.document_bytes() + byte_count);
       }
     }
+    progress_.add_replayed_partitions(index);
     co_return Status();
   }
 
@@ -249,10 +350,11 @@ class RollForward : public std::enable_shared_from_this<RollForward> {
                                          document::DocumentView(backup.metadata().shard_key())));
       replays.try_emplace(incarnation, std::move(pattern), rekey_time);
     }
-    RETURN_IF_ERROR(partitions_->drain_partition(index, [&](Change change) {
+    RETURN_IF_ERROR(partitions_->visit_partition(index, [&](Change change) {
       DocumentReplay& replay = replays.at(change.incarnation());
       replay.add_change(std::move(change));
     }));
+    if (!options_.is_resumable) RETURN_IF_ERROR(partitions_->remove_partition(index));
     std::map<std::uint64_t, Part> parts;
     for (auto& [incarnation, replay] : replays) {
       ASSIGN_OR_RETURN(const auto documents, replay.finish());
@@ -289,8 +391,9 @@ class RollForward : public std::enable_shared_from_this<RollForward> {
   const RollForwardOptions options_;
   CatalogReplay catalog_;
   std::unique_ptr<ChangePartitions> partitions_;
-  // Only the loop's thread uses it.
+  // Only the loop's thread uses these two. write_progress gets the latest partition_bytes.
   Manifest manifest_;
+  RollForwardRecord progress_;
   // The collections of manifest_, by incarnation.
   std::map<std::uint64_t, CollectionBackup*> outputs_;
 };
@@ -326,6 +429,14 @@ Result<ArchiveSummary> summarize_archive(FileSystem& file_system, const Manifest
   }
   summary.end_time = std::max(summary.end_time, backup_time);
   return summary;
+}
+
+Result<std::optional<HybridTime>> find_interrupted_end_time(FileSystem& file_system,
+                                                            const std::string& output_directory) {
+  ASSIGN_OR_RETURN(const std::optional<RollForwardRecord> record,
+                   read_progress(file_system, output_directory));
+  if (!record) return std::nullopt;
+  return HybridTime{record->manifest().time()};
 }
 
 Task<Result<Manifest>> roll_forward(Runtime& runtime, Manifest manifest,

@@ -43,7 +43,15 @@ struct RollForwardOptions {
   // About this much memory holds the documents that are replayed at once, unless the partitions'
   // buffers would then take more.
   std::uint64_t replay_bytes = 256 << 20;
+  // Continues an interrupted roll-forward in output_directory, and records this one's progress.
+  bool is_resumable = false;
+  // The least time between two records. Each syncs the temporary files.
+  Duration checkpoint_interval = 30s;
 };
+
+// Returns the end_time of the interrupted roll-forward in `output_directory`, if any. Blocks.
+Result<std::optional<HybridTime>> find_interrupted_end_time(FileSystem& file_system,
+                                                            const std::string& output_directory);
 
 // Writes the backup that would have been taken at options.end_time. Fails if the archive has a gap.
 Task<Result<Manifest>> roll_forward(Runtime& runtime, Manifest manifest,

@@ -166,7 +166,8 @@ Task<Status> Recipient::copy_range(WriteBatch& write_batch, std::uint64_t migrat
     co_await context_.store.get_io_budget().acquire_bytes(storage::IoConsumer::migration,
                                                           chunk_bytes);
     CO_RETURN_IF_ERROR(co_await append_items(write_batch, migration_id, writer, Urgency::batched));
-    if ((uncommitted_bytes += chunk_bytes) < context_.options.migration_window_bytes) continue;
+    uncommitted_bytes += chunk_bytes;
+    if (uncommitted_bytes < context_.options.migration_window_bytes) continue;
     CO_RETURN_IF_ERROR(co_await write_batch.wait_for_commit());
     uncommitted_bytes = 0;
   }
