@@ -10,6 +10,8 @@ void draw_storage_options(ParameterSource& source, node::Settings& settings) {
   DRAW_PARAMETER(source, settings, storage.max_inline_tombstones, 1, 4, 1000);
   DRAW_PARAMETER(source, settings, storage.value_chunk_bytes, 100, 512 * kibibyte, 512 * kibibyte);
   DRAW_PARAMETER(source, settings, storage.min_file_value_bytes, 32, 100, kibibyte);
+  DRAW_PARAMETER(source, settings, storage.min_delta_value_bytes, 1, 1, 8 * kibibyte);
+  DRAW_PARAMETER(source, settings, storage.min_value_to_delta_ratio, 1, 2);
   DRAW_PARAMETER(source, settings, storage.max_value_file_bytes, 2 * kibibyte, 32 * kibibyte);
   DRAW_PARAMETER(source, settings, storage.memory_bytes, 0, 1024 * gibibyte);
   DRAW_PARAMETER(source, settings, storage.memtable_page_entries, 2, 8, 64);

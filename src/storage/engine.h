@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "storage/delta.h"
 #include "storage/disk/ballast.h"
 #include "storage/disk/rate_limiter.h"
 #include "storage/lz4_codec.h"
@@ -84,12 +85,20 @@ struct EngineBatch {
     std::size_t get_byte_count() const { return key.size() + (value ? value->size() : 0); }
   };
 
+  // What an entry's value shares with the key's value before the batch.
+  struct Copies {
+    std::size_t entry_index = 0;
+    std::span<const CommonSpan> spans;
+  };
+
   std::vector<KeyRange> removed_ranges;
   // In ascending key order, without duplicates.
   std::vector<Entry> entries;
   WriteHints hints;
   // Owns the values that no memtable holds in this form.
   std::deque<std::string> buffers{};
+  // Of some entries that have a value, in their order. An engine may ignore them.
+  std::vector<Copies> copies{};
 };
 
 struct EngineFile {

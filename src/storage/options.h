@@ -36,7 +36,11 @@ struct Options {
   // The first bytes of the keys, beside replication's, that a member reads before it joins its set.
   // Their values stay out of the value files, so that a damaged one does not prevent the start.
   std::string_view startup_key_tags;
-  // See ValueFileOptions.
+  // A write-back stores a value of at least this size as a delta, if its last version in a value
+  // file is similar enough.
+  std::uint64_t min_delta_value_bytes = 8 * kibibyte;
+  // These two are those of ValueFileOptions.
+  std::uint32_t min_value_to_delta_ratio = 16;
   std::uint32_t max_value_file_bytes = 64 * mebibyte;
   // The LoadBudget is a sixteenth of cache_bytes, and at least this: two of the largest documents.
   std::uint64_t min_load_budget_bytes = 32 * mebibyte;

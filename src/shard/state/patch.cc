@@ -9,33 +9,7 @@ namespace waybill::shard {
 namespace {
 
 constexpr std::size_t checksum_bytes = 8;
-constexpr std::size_t instruction_bytes = 12;
-
-void append_instruction(std::string& patch, std::string_view literal, const CommonSpan& copy) {
-  for (const std::size_t field : {literal.size(), copy.predecessor_offset, copy.size}) {
-    append_little_endian(patch, static_cast<std::uint32_t>(field));
-  }
-  patch.append(literal);
-}
-
-// Passes each part of the successor to `visit_part`. Returns the malformed end of `instructions`.
-template <typename Visitor>
-std::string_view visit_parts(std::string_view predecessor, std::string_view instructions,
-                             Visitor visit_part) {
-  while (instructions.size() >= instruction_bytes) {
-    const std::size_t literal_size = load_little_endian<std::uint32_t>(instructions.data());
-    const std::size_t copy_offset = load_little_endian<std::uint32_t>(instructions.data() + 4);
-    const std::size_t copy_size = load_little_endian<std::uint32_t>(instructions.data() + 8);
-    if (instruction_bytes + literal_size > instructions.size() ||
-        copy_offset + copy_size > predecessor.size()) {
-      break;
-    }
-    visit_part(instructions.substr(instruction_bytes, literal_size));
-    visit_part(predecessor.substr(copy_offset, copy_size));
-    instructions.remove_prefix(instruction_bytes + literal_size);
-  }
-  return instructions;
-}
+constexpr std::size_t instruction_bytes = storage::delta_instruction_bytes;
 
 }  // namespace
 
@@ -70,19 +44,19 @@ std::string PatchLayout::encode_patch(std::string_view predecessor) const {
   std::string patch;
   patch.reserve(get_patch_size());
   append_little_endian(patch, compute_checksum(predecessor));
-  std::size_t offset = 0;
   for (const CommonSpan& copy : copies_) {
     // A wrong copy would give the followers another document than the primary.
-    CHECK(
-        offset <= copy.successor_offset && predecessor.substr(copy.predecessor_offset, copy.size) ==
-                                               successor_.substr(copy.successor_offset, copy.size),
-        "{} bytes at successor_offset={} are no copy of predecessor_offset={} after offset={}",
-        copy.size, copy.successor_offset, copy.predecessor_offset, offset);
-    append_instruction(patch, successor_.substr(offset, copy.successor_offset - offset), copy);
-    offset = copy.successor_offset + copy.size;
+    CHECK(predecessor.substr(copy.predecessor_offset, copy.size) ==
+              successor_.substr(copy.successor_offset, copy.size),
+          "{} bytes at successor_offset={} are no copy of predecessor_offset={}", copy.size,
+          copy.successor_offset, copy.predecessor_offset);
   }
-  append_instruction(patch, successor_.substr(offset), {});
+  storage::append_delta(patch, successor_, copies_);
   return patch;
+}
+
+std::string_view get_delta(std::string_view patch) {
+  return patch.substr(std::min(patch.size(), checksum_bytes));
 }
 
 Result<std::string> apply_patch(std::string_view predecessor, std::string_view patch) {
@@ -91,19 +65,7 @@ Result<std::string> apply_patch(std::string_view predecessor, std::string_view p
     return make_error(ErrorCode::corruption, "a patch does not name the stored value of {} bytes",
                       predecessor.size());
   }
-  patch.remove_prefix(checksum_bytes);
-  std::size_t successor_size = 0;
-  const std::string_view malformed = visit_parts(
-      predecessor, patch, [&](std::string_view part) { successor_size += part.size(); });
-  if (!malformed.empty()) {
-    return make_error(ErrorCode::corruption, "the last {} bytes of a patch are malformed",
-                      malformed.size());
-  }
-  // The caches charge for a value's capacity.
-  std::string successor;
-  successor.reserve(successor_size);
-  visit_parts(predecessor, patch, [&](std::string_view part) { successor.append(part); });
-  return successor;
+  return storage::apply_delta(predecessor, get_delta(patch));
 }
 
 }  // namespace waybill::shard

@@ -2,10 +2,7 @@
 
 // An exact patch: bytes that turn one named predecessor into its successor.
 //
-//   patch       = predecessor_checksum:u64 instruction*            (little-endian)
-//   instruction = literal_size:u32 copy_offset:u32 copy_size:u32 literal
-//
-// An instruction appends its literal, and then copy_size bytes of the predecessor.
+//   patch = predecessor_checksum:u64 delta            (little-endian; see storage/delta.h)
 
 #include <absl/container/inlined_vector.h>
 
@@ -14,16 +11,12 @@
 #include <string_view>
 
 #include "base/result.h"
+#include "storage/delta.h"
 
 namespace waybill::shard {
 
-// Bytes that the successor and the predecessor both have.
-struct CommonSpan {
-  std::size_t predecessor_offset = 0;
-  std::size_t successor_offset = 0;
-  std::size_t size = 0;
-};
-using CommonSpans = absl::InlinedVector<CommonSpan, 4>;
+using storage::CommonSpan;
+using storage::CommonSpans;
 
 // The patch of `successor` that copies common spans. All other bytes are its literals.
 class PatchLayout {
@@ -44,6 +37,8 @@ class PatchLayout {
   absl::InlinedVector<std::size_t, 5> saved_bytes_{0};
 };
 
+// Returns nothing if `patch` is empty.
+std::string_view get_delta(std::string_view patch);
 // Fails with corruption if `patch` is malformed or names another predecessor.
 Result<std::string> apply_patch(std::string_view predecessor, std::string_view patch);
 

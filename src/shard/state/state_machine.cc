@@ -29,6 +29,8 @@ void add_to_batch(storage::WriteBatch& batch, Mutation& mutation) {
   if (mutation.kind == MutationKind::remove_range)
     return batch.remove_range({mutation.key, *value});
   if (is_run(mutation.kind)) return batch.put_run(std::move(value), get_run_format(mutation.kind));
+  if (mutation.kind == MutationKind::patch)
+    return batch.put_successor(mutation.key, std::move(value), get_delta(mutation.operand));
   const bool is_cached = value && mutation.kind != MutationKind::put_uncached;
   batch.put(mutation.key, std::move(value),
             is_cached ? storage::CachePolicy::keep : storage::CachePolicy::bypass);

@@ -121,6 +121,10 @@ class ChunkedValues::Split {
         ranges_(std::exchange(batch.removed_ranges, {})) {
     CHECK(batch.entries.empty() || batch.entries.back().key < hidden_prefix,
           "the key 0x{} is reserved", to_hex(batch.entries.back().key));
+    std::erase_if(batch.copies, [&](const EngineBatch::Copies& copies) {
+      const EngineBatch::Entry& entry = batch.entries[copies.entry_index];
+      return needs_chunks(entry.value.value()) || old_sizes_.contains(entry.key);
+    });
     for (const KeyRange& range : ranges_) add_removed_range(range);
     for (std::size_t index = 0; index < entry_count_; ++index) split_entry(index);
     batch.entries.insert(batch.entries.end(), chunk_entries_.begin(), chunk_entries_.end());
@@ -152,6 +156,10 @@ class ChunkedValues::Split {
  private:
   std::string_view keep_bytes(std::string bytes) { return buffers_.emplace_back(std::move(bytes)); }
 
+  bool needs_chunks(std::string_view value) const {
+    return value.size() > chunk_bytes_ || is_marker(value);
+  }
+
   void add_removed_range(KeyRange range) {
     if (!is_visible(range)) range.end = hidden_prefix;
     const auto first = old_sizes_.lower_bound(range.begin);
@@ -165,8 +173,7 @@ class ChunkedValues::Split {
   void split_entry(std::size_t index) {
     auto& [key, value, compression] = batch_.entries[index];
     Size size;
-    if (value && !compression.is_compressed() &&
-        (value->size() > chunk_bytes_ || is_marker(*value))) {
+    if (value && !compression.is_compressed() && needs_chunks(*value)) {
       for (; size.byte_count < value->size(); ++size.chunk_count) {
         const std::string_view chunk = value->substr(size.byte_count, chunk_bytes_);
         chunk_entries_.push_back({keep_bytes(make_chunk_key(key, size.chunk_count)), chunk});

@@ -48,6 +48,7 @@ ValueFileOptions make_value_file_options(Runtime& runtime, const Options& option
   return {
       .min_value_bytes = options.min_file_value_bytes,
       .startup_key_tags = options.startup_key_tags,
+      .min_value_to_delta_ratio = options.min_value_to_delta_ratio,
       .max_file_bytes = options.max_value_file_bytes,
       .relocation_memory_bytes = std::clamp(options.cache_bytes / 16, 4 * mebibyte, 128 * mebibyte),
       .random_seed = runtime.generate_random()};
@@ -194,12 +195,15 @@ void Store::handle_memtable_growth() {
 }
 
 void Store::apply_mutation(WriteBatch::KeyMutation& mutation) {
-  auto& [key, value, cache_policy] = mutation;
+  auto& [key, value, cache_policy, delta] = mutation;
   CHECK(!key.empty());
   replay_bytes_ += key.size() + (value ? value->size() : 0);
   if (value) largest_value_bytes_ = std::max<std::uint64_t>(largest_value_bytes_, value->size());
   if (tombstone_span_ && value) tombstone_span_->exclude_key(key);
   Memtable& memtable = state_.active_;
+  if (!delta.empty() && value->size() >= options_.min_delta_value_bytes) {
+    deltas_.record_delta(key, memtable.find(key), value, delta);
+  }
   if (cache_policy == CachePolicy::bypass) {
     cache_.invalidate_key(key);
     memtable.put(key, std::move(value), {});
@@ -393,6 +397,7 @@ void Store::adopt_engine(OpenedEngine opened, const PinnedValues& pinned_values)
   state_.base_ = std::move(opened.snapshot);
   state_.base_version_ = scan_cache_.invalidate_all();
   state_.active_.take_content();
+  deltas_ = {};
   state_.frozen_ = Memtable();
   state_.position_ = durable_position_ = opened.position;
   state_.generation_ = opened.generation;
@@ -511,6 +516,7 @@ void Store::freeze_active_memtable() {
        .is_read_expected = !is_standby_ && (was_opened_with_data_ || cache_.has_evicted())}};
   write_back_->chunk_bytes = options_.value_chunk_bytes;
   write_back_->enables_value_files = may_enable_value_files();
+  write_back_->deltas = std::make_shared<DeltaTracker>(std::exchange(deltas_, {}));
   write_back_->progress_time = now;
 }
 
@@ -527,6 +533,7 @@ Result<Store::WrittenMemtable> Store::write_memtable(const std::shared_ptr<Value
   if (write_back.enables_value_files) engine->enable_files();
   const std::string metadata = encode_metadata(write_back.position, engine->has_enabled_files());
   batch.entries.insert(batch.entries.begin(), {{}, metadata});
+  write_back.deltas->add_copies(batch);
   progress.is_computing = false;
   RETURN_IF_ERROR(chunked_values.write_batch(*engine, batch, write_back.chunk_bytes));
   progress.is_computing = true;

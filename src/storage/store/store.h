@@ -19,6 +19,7 @@
 #include "storage/disk/disk_space.h"
 #include "storage/disk/io_budget.h"
 #include "storage/options.h"
+#include "storage/store/delta_tracker.h"
 #include "storage/store/garbage_collector.h"
 #include "storage/store/load_budget.h"
 #include "storage/store/pending_reads.h"
@@ -237,6 +238,7 @@ class Store {
     WriteHints hints;
     std::size_t chunk_bytes = 0;
     bool enables_value_files = false;
+    std::shared_ptr<const DeltaTracker> deltas{};
     std::shared_ptr<WriteProgress> progress = std::make_shared<WriteProgress>();
     // When measure_write_back_hang last saw progress.
     std::uint64_t step_count = 0;
@@ -300,6 +302,8 @@ class Store {
   ScanCache& scan_cache_ = caches_->scans;
   Snapshot state_;
   ValueCache& cache_ = caches_->values;
+  // Of the active memtable.
+  DeltaTracker deltas_;
   PinnedKeys pinned_keys_;
   // The last key that get_cached could not read without the disk, until a load begins. Its caller
   // pins it next, which would otherwise repeat the engine's lookup.

@@ -22,6 +22,8 @@ class WriteBatch {
     // Null removes the key.
     Value value;
     CachePolicy cache_policy = CachePolicy::keep;
+    // See put_successor.
+    std::string_view delta{};
   };
   using Mutation = std::variant<KeyMutation, KeyRange, std::shared_ptr<const SortedRun>>;
   // Most log entries change a document and a session's mark.
@@ -33,6 +35,12 @@ class WriteBatch {
   }
   void put(std::string_view key, std::string value, CachePolicy policy = CachePolicy::keep) {
     put(key, make_value(std::move(value)), policy);
+  }
+  // Puts `value`, which `delta` makes of the key's current value, so that a write-back need not
+  // store all of it. `delta` is empty if unknown, and must stay valid until the batch is applied.
+  void put_successor(std::string_view key, Value value, std::string_view delta) {
+    mutations_.emplace_back(
+        KeyMutation{InlineKey(key), std::move(value), CachePolicy::keep, delta});
   }
   void remove(std::string_view key) { put(key, Value(), CachePolicy::bypass); }
   // Costs the same for any number of keys, but slows later scans slightly until compaction, so it

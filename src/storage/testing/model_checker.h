@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <deque>
 #include <random>
 #include <vector>
 
@@ -19,8 +20,10 @@ class ModelChecker {
             .memory_bytes = random_() % 2 == 0 ? 0 : UINT64_MAX,
             .max_replay_bytes = 1ULL << (10 + random_() % 10),
             .max_inline_tombstones = std::uint32_t(1 + random_() % 6),
-            .value_chunk_bytes = std::uint32_t(1 + random_() % 40),
+            .value_chunk_bytes = std::uint32_t(1 + random_() % (random_() % 2 == 0 ? 40 : 240)),
             .min_file_value_bytes = 1 + random_() % 24,
+            .min_delta_value_bytes = 1,
+            .min_value_to_delta_ratio = 1,
             .max_value_file_bytes = 1U << (6 + random_() % 8),
             .memtable_page_entries = std::uint32_t(2 + random_() % 8),
             .tracked_range_removals = std::uint32_t(random_() % 8),
@@ -95,6 +98,7 @@ class ModelChecker {
   void apply_random_batch(Store& store) {
     Model model = get_model();
     WriteBatch batch;
+    std::deque<std::string> deltas;
     if (random_() % 2 == 0) batch.mark_as_standby();
     for (std::uint64_t count = random_() % 8; count > 0; --count) {
       const std::uint64_t choice = random_() % 40;
@@ -110,8 +114,14 @@ class ModelChecker {
       } else if (choice < 8) {
         model.erase(key);
         batch.remove(key);
+      } else if (choice > 20 && model.contains(key)) {
+        const Edit edit = draw_edit(model[key], random_);
+        append_delta(deltas.emplace_back(), edit.value, edit.copies);
+        model[key] = edit.value;
+        batch.put_successor(key, make_value(edit.value), deltas.back());
       } else {
         model[key] = choice == 8 ? "" : std::to_string(random_());
+        while (choice > 14 && model[key].size() < 100) model[key] += std::to_string(random_());
         batch.put(key, model[key], choice % 3 == 0 ? CachePolicy::bypass : CachePolicy::keep);
       }
     }

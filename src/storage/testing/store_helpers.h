@@ -4,6 +4,7 @@
 
 #include <map>
 #include <optional>
+#include <random>
 #include <string>
 
 #include "storage/store/store.h"
@@ -18,6 +19,27 @@ inline std::optional<std::string> to_optional(const Value& value) {
 
 inline std::optional<std::string> find_value(const Model& model, const std::string& key) {
   return model.contains(key) ? std::optional(model.at(key)) : std::nullopt;
+}
+
+struct Edit {
+  std::string value;
+  CommonSpans copies;
+};
+
+// Keeps two parts of `predecessor`, in either order, and adds a few bytes between them.
+inline Edit draw_edit(std::string_view predecessor, std::mt19937_64& random) {
+  const std::size_t cut_offset = random() % (predecessor.size() + 1);
+  const std::size_t resume_offset = std::min(predecessor.size(), cut_offset + random() % 8);
+  CommonSpans copies{{0, 0, cut_offset}, {resume_offset, 0, predecessor.size() - resume_offset}};
+  if (random() % 4 == 0) std::swap(copies[0], copies[1]);
+  Edit edit;
+  for (CommonSpan& copy : copies) {
+    copy.successor_offset = edit.value.size();
+    edit.value += predecessor.substr(copy.predecessor_offset, copy.size);
+    edit.value += std::to_string(random() % 1000);
+  }
+  edit.copies = std::move(copies);
+  return edit;
 }
 
 inline Model read_content(const Store& store, ReadMode mode = ReadMode::blocking) {

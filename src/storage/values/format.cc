@@ -2,6 +2,8 @@
 
 #include <charconv>
 
+#include "storage/delta.h"
+
 namespace waybill::storage {
 namespace {
 
@@ -86,6 +88,12 @@ Status decode_record(std::string_view record, const RecordAddress& address,
   value.resize(value_bytes);
   if (decompress_lz4(payload, dictionary, value)) return {};
   return make_record_error(address, "it does not decompress");
+}
+
+Status apply_pointer_delta(std::string_view delta, std::string& value) {
+  if (delta.empty()) return {};
+  ASSIGN_OR_RETURN(value, apply_delta(value, delta));
+  return {};
 }
 
 void append_sized_key(std::string& target, const SizedKey& entry) {

@@ -5,7 +5,8 @@
 //   file     records in key order, the index as one more record, u32 offset of that record
 //   record   u64 checksum, u32 size of the value, the value or its shorter LZ4 block
 //   index    for each record: u32 size of the key, the key, u32 size of the record
-//   pointer  u64 tag, u32 file number, u32 offset, u32 size of the record, u32 size of the value
+//   pointer  u64 tag, u32 file number, u32 offset, u32 size of the record, u32 size of the value,
+//            and optionally a delta that makes the value of the record's
 //
 // A record's checksum covers the file's salt, the offset and the key too, so a stale block, a
 // misdirected write and a wrong pointer all fail it. The salt is part of the file's name. The tag
@@ -48,13 +49,15 @@ struct ValuePointer {
   Bytes encode(std::uint64_t tag) const;
   // Returns nullopt if `bytes` is a value. A store whose `tag` is zero has no pointers.
   static std::optional<ValuePointer> decode(std::uint64_t tag, std::string_view bytes) {
-    if (bytes.size() != sizeof(Bytes) || tag == 0) return std::nullopt;
+    if (bytes.size() < sizeof(Bytes) || tag == 0) return std::nullopt;
     if (load_little_endian<std::uint64_t>(bytes.data()) != tag) return std::nullopt;
     return ValuePointer{load_little_endian<FileNumber>(&bytes[8]),
                         load_little_endian<std::uint32_t>(&bytes[12]),
                         load_little_endian<std::uint32_t>(&bytes[16]),
                         load_little_endian<std::uint32_t>(&bytes[20])};
   }
+  // Requires that `bytes` decodes. Empty if the record has the value itself.
+  static std::string_view get_delta(std::string_view bytes) { return bytes.substr(sizeof(Bytes)); }
 };
 
 // What a record's checksum covers beside its bytes. The index has the empty key.
@@ -76,6 +79,9 @@ void append_compressed_record(std::string& target, const RecordAddress& address,
 Status verify_record(std::string_view record, const RecordAddress& address);
 Status decode_record(std::string_view record, const RecordAddress& address,
                      std::string_view dictionary, std::string& value);
+
+// Replaces `value`, which is that of a pointer's record, with the result of the pointer's `delta`.
+Status apply_pointer_delta(std::string_view delta, std::string& value);
 
 // A key with a byte count: of its record in an index, and of the records that it stands for in a
 // sample.

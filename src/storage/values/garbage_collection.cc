@@ -29,7 +29,7 @@ Result<CollectionStep> ValueFileEngine::run_collection_step(SpacePressure pressu
   std::unique_lock lock(mutex_);
   memory_bytes_ =
       estimator_.get_memory_bytes() + (relocation_ ? relocation_->get_memory_bytes() : 0);
-  if (!relocation_ || relocation_phase_ != RelocationPhase::running) {
+  if (!relocation_ || relocation_phase_ != RelocationPhase::running || is_relocation_waiting_) {
     return CollectionStep{choose_next_step(pressure)};
   }
   Relocation& relocation = *relocation_;
@@ -73,6 +73,7 @@ Status ValueFileEngine::start_relocation(SpacePressure pressure) {
                            (!conversion_.needs_compaction || compacted_end_ == conversion_.cursor);
   if (!victims.empty()) {
     relocation_ = std::make_unique<Relocation>(directory_, std::move(victims), tier);
+    is_relocation_waiting_ = is_writing_deltas_;
   } else if (!conversion_.is_scan_finished() && may_convert) {
     relocation_ = std::make_unique<Relocation>(directory_, conversion_.cursor);
   }

@@ -98,7 +98,7 @@ GarbageEstimator::SampledKeys::iterator GarbageEstimator::remove_key(SampledKeys
   return keys_.erase(key);
 }
 
-void GarbageEstimator::record_batch(const EngineBatch& batch) {
+void GarbageEstimator::record_batch(const EngineBatch& batch, std::uint64_t pointer_tag) {
   for (const KeyRange& range : batch.removed_ranges) {
     auto next = keys_.lower_bound(range.begin);
     while (next != keys_.end() && range.is_below_end(next->first)) next = remove_key(next);
@@ -109,7 +109,9 @@ void GarbageEstimator::record_batch(const EngineBatch& batch) {
       next = keys_.lower_bound(absl::string_view(entry.key.data(), entry.key.size()));
     }
     if (next == keys_.end()) break;
-    if (next->first == entry.key) next = remove_key(next);
+    if (next->first != entry.key) continue;
+    const auto pointer = ValuePointer::decode(pointer_tag, entry.value.value_or(""));
+    if (!pointer || pointer->file_number != next->second.file_number) next = remove_key(next);
   }
 }
 

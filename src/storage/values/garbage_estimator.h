@@ -30,8 +30,9 @@ class GarbageEstimator {
   bool has_file(FileNumber number) const { return files_.contains(number); }
   // Requires that a recorded batch has replaced or removed every key whose pointer named the file.
   void remove_file(FileNumber number);
-  // Counts the previous values of the batch's keys and ranges as garbage.
-  void record_batch(const EngineBatch& batch);
+  // Counts the previous values of the keys and ranges of the key engine's `batch` as garbage,
+  // except those to which it applies a delta.
+  void record_batch(const EngineBatch& batch, std::uint64_t pointer_tag);
   // The files are next chosen after a delay, and each alone, so a damaged one holds up no other.
   void record_failure(std::span<const FileNumber> numbers);
   // Makes the files up to `number` victims, however little garbage they have.

@@ -24,6 +24,9 @@ struct ValueFileOptions {
   std::uint64_t min_value_bytes = kibibyte;
   // See Options::startup_key_tags.
   std::string_view startup_key_tags;
+  // A delta takes at most this part of its value. Compactions rewrite it, so a longer one would
+  // cost more than writing the value again.
+  std::uint32_t min_value_to_delta_ratio = 16;
   // A file ends with the record that reaches this size.
   std::uint32_t max_file_bytes = 64 * mebibyte;
   // Bounds the keys that one relocation holds. A file's index takes at most about an eighth.

@@ -133,18 +133,23 @@ void RecordBatch::read_records(bool is_direct, std::optional<Readahead> readahea
   }
 }
 
-Status RecordBatch::decode_value(std::size_t index, std::string_view key,
-                                 std::string& value) const {
+Status RecordBatch::decode_value(std::size_t index, std::string_view key, std::string_view delta,
+                                 std::string& value) {
+  ASSIGN_OR_RETURN(const auto record, get_record(index));
+  RETURN_IF_ERROR(record.second->decode_value(record.first, records_[index].pointer, key, value));
+  return apply_pointer_delta(delta, value);
+}
+
+Result<std::pair<std::string_view, const ValueFile*>> RecordBatch::get_record(std::size_t index) {
   const auto& [pointer, bytes] = records_[index];
   ASSIGN_OR_RETURN(const ValueFile* const file, find_value_file(state_, pointer));
-  if (!bytes.empty()) return file->decode_value(bytes, pointer, key, value);
+  if (!bytes.empty()) return std::pair(bytes, file);
   // The failure may have been a neighbor's.
-  AlignedMemory memory;
   ASSIGN_OR_RETURN(File* const open_file, file->open_file(state_.directory));
   ExtentRead read{open_file, pointer.offset, pointer.size};
-  read_extents(state_, {&read, 1}, /*is_direct=*/false, memory);
+  read_extents(state_, {&read, 1}, /*is_direct=*/false, retry_memory_);
   ASSIGN_OR_RETURN(const std::string_view record, std::move(read.bytes));
-  return file->decode_value(record, pointer, key, value);
+  return std::pair(record, file);
 }
 
 }  // namespace waybill::storage

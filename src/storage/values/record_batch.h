@@ -30,8 +30,11 @@ class RecordBatch {
   std::size_t add_pointer(const ValuePointer& pointer);
   // Blocks. With `readahead`, the reads are those of a scan. See ScanReadahead.
   void read_records(bool is_direct, std::optional<Readahead> readahead = {});
-  // Damage fails only the records that it touches. May block.
-  Status decode_value(std::size_t index, std::string_view key, std::string& value) const;
+  // Damage fails only the records that it touches. `delta` is that of the pointer. May block.
+  Status decode_value(std::size_t index, std::string_view key, std::string_view delta,
+                      std::string& value);
+  // Returns the record's bytes, which are not verified, and its file. Valid until the next call.
+  Result<std::pair<std::string_view, const ValueFile*>> get_record(std::size_t index);
   void clear() { records_.clear(); }
 
  private:
@@ -44,6 +47,8 @@ class RecordBatch {
   const ValueState& state_;
   AlignedMemory& memory_;
   std::vector<Record> records_;
+  // For a record whose first read has failed.
+  AlignedMemory retry_memory_;
 };
 
 }  // namespace waybill::storage

@@ -162,7 +162,10 @@ Result<std::uint64_t> Relocation::copy_values() {
   std::string decoded;
   for (std::size_t index = 0; index < values.size(); ++index) {
     const auto& [key_index, bytes] = values[index];
-    if (!cursor_) RETURN_IF_ERROR(records.decode_value(index, keys_[key_index], decoded));
+    if (!cursor_) {
+      RETURN_IF_ERROR(
+          records.decode_value(index, keys_[key_index], ValuePointer::get_delta(*bytes), decoded));
+    }
     ASSIGN_OR_RETURN(pointers_[key_index],
                      writer_->add_value(keys_[key_index], cursor_ ? *bytes : decoded));
     written_bytes += pointers_[key_index].size;

@@ -9,6 +9,7 @@
 
 #include "base/split_mix.h"
 #include "storage/disk/write_pacer.h"
+#include "storage/values/delta_pointer.h"
 #include "storage/values/dictionary.h"
 
 namespace waybill::storage {
@@ -75,6 +76,18 @@ class ValueFileEngine::Commit {
     catalog_.pointer_tag = pointer_tag;
   }
 
+  // Call it before write_values.
+  void choose_deltas(const EngineBatch& batch, const ValueState& state,
+                     std::span<const FileNumber> victims) {
+    for (const auto& [entry_index, copies] : batch.copies) {
+      const EngineBatch::Entry& entry = batch.entries[entry_index];
+      if (!is_separated(entry) || entry.compression.is_compressed()) continue;
+      std::optional<std::string> pointer =
+          make_delta_pointer(state, entry.key, entry.value.value(), copies, victims);
+      if (pointer) delta_pointers_.emplace(entry.key, *std::move(pointer));
+    }
+  }
+
   // After a failure, no file remains.
   Status write_values(const EngineBatch& batch, bool is_direct) {
     std::vector<std::string_view> values;
@@ -126,6 +139,8 @@ class ValueFileEngine::Commit {
       add_moves_before(entry.key);
       entries.push_back({entry.key, entry.value});
       if (is_separated(entry)) entries.back().value = to_view(pointers_.at(pointer_count++));
+      if (const std::string* pointer = find_delta_pointer(entry.key))
+        entries.back().value = *pointer;
     }
     CHECK(pointer_count == pointers_.size(), "a repeated batch has {} large values, expected {}",
           pointer_count, pointers_.size());
@@ -136,7 +151,7 @@ class ValueFileEngine::Commit {
 
   // `key_batch` is the result of translate_batch.
   void update_estimates(GarbageEstimator& estimator, const EngineBatch& key_batch) const {
-    estimator.record_batch(key_batch);
+    estimator.record_batch(key_batch, catalog_.pointer_tag);
     for (const auto& [file, sample] : added_files_) {
       std::vector<SizedKey> keys = *decode_sized_keys(sample);
       std::erase_if(keys, [&](const SizedKey& sampled) {
@@ -150,11 +165,18 @@ class ValueFileEngine::Commit {
   Catalog take_catalog() { return std::move(catalog_); }
 
  private:
+  const std::string* find_delta_pointer(std::string_view key) const {
+    const auto found = delta_pointers_.find(key);
+    return found == delta_pointers_.end() ? nullptr : &found->second;
+  }
+
+  // True if the entry gets a record.
   bool is_separated(const EngineBatch::Entry& entry) const {
     if (entry.compression.is_compressed()) {
       CHECK(catalog_.pointer_tag != 0, "a compressed value precedes enable_files");
       return true;
     }
+    if (find_delta_pointer(entry.key) != nullptr) return false;
     return catalog_.pointer_tag != 0 && entry.value &&
            belongs_in_file(directory_.get_options(), catalog_.pointer_tag, entry.key, *entry.value);
   }
@@ -194,6 +216,7 @@ class ValueFileEngine::Commit {
   std::vector<WrittenFile> added_files_;
   // One for each separated entry of the batch.
   std::vector<ValuePointer::Bytes> pointers_;
+  std::map<std::string, std::string, std::less<>> delta_pointers_;
   // The relocation owns the keys, none of which the batch changes.
   std::vector<std::pair<std::string_view, ValuePointer::Bytes>> moves_;
 };
@@ -298,9 +321,14 @@ Result<std::unique_ptr<ValueFileEngine::Commit>> ValueFileEngine::prepare_commit
     const EngineBatch& batch) {
   const std::shared_ptr<const ValueState> state = get_state();
   auto commit = std::make_unique<Commit>(directory_, state->catalog, pointer_tag_);
-  RETURN_IF_ERROR(
-      commit->write_values(batch, state->has_direct_reads || !batch.hints.is_read_expected));
+  if (!batch.copies.empty()) commit->choose_deltas(batch, *state, begin_deltas());
+  Status written =
+      commit->write_values(batch, state->has_direct_reads || !batch.hints.is_read_expected);
   const std::scoped_lock lock(mutex_);
+  if (!written.ok()) {
+    is_writing_deltas_ = is_relocation_waiting_ = false;
+    return std::move(written).error();
+  }
   ConversionProgress conversion = conversion_;
   if (relocation_phase_ == RelocationPhase::finished) {
     relocation_phase_ = RelocationPhase::committing;
@@ -310,6 +338,13 @@ Result<std::unique_ptr<ValueFileEngine::Commit>> ValueFileEngine::prepare_commit
   }
   commit->finish_catalog(state->catalog, std::move(conversion));
   return commit;
+}
+
+// Returns the files that the write's deltas must not name.
+std::vector<FileNumber> ValueFileEngine::begin_deltas() {
+  const std::scoped_lock lock(mutex_);
+  is_writing_deltas_ = true;
+  return relocation_ ? relocation_->get_victims() : std::vector<FileNumber>();
 }
 
 void ValueFileEngine::publish_commit(const EngineBatch& batch) {
@@ -332,6 +367,7 @@ void ValueFileEngine::publish_commit(const EngineBatch& batch) {
   } else if (relocation_) {
     relocation_->record_batch(batch);
   }
+  is_writing_deltas_ = is_relocation_waiting_ = false;
   std::swap(state_, state);
 }
 

@@ -48,6 +48,8 @@ struct ValueFileStatistics {
 // 3. A file is deleted only after the batch that removed it from the list has succeeded, and when
 //    no snapshot of an earlier state remains.
 // 4. Only write() changes pointers. A Relocation commits as a part of its next batch.
+// 5. A delta keeps its key's record alive, so no batch that a Relocation's state lacks has a delta
+//    on one of its victims.
 //
 // The methods block. Only run_collection_step and those that read may run beside another.
 class ValueFileEngine final : public Engine {
@@ -93,6 +95,7 @@ class ValueFileEngine final : public Engine {
   std::shared_ptr<const ValueState> get_state() const;
   std::shared_ptr<const ValueState> make_state(Catalog catalog) const;
   Result<std::unique_ptr<Commit>> prepare_commit(const EngineBatch& batch);
+  std::vector<FileNumber> begin_deltas();
   void publish_commit(const EngineBatch& batch);
   void verify_file_sizes();
   void load_samples();
@@ -129,6 +132,10 @@ class ValueFileEngine final : public Engine {
   // While it is running, a step uses it without the mutex.
   std::unique_ptr<Relocation> relocation_;
   RelocationPhase relocation_phase_ = RelocationPhase::running;
+  // From begin_deltas until that write has been published, or has failed before the key engine.
+  bool is_writing_deltas_ = false;
+  // The relocation was created meanwhile, so those deltas may name its victims. It takes no step.
+  bool is_relocation_waiting_ = false;
   // The next write stores it. Its cursor passes a value only when that value's pointer is durable.
   ConversionProgress conversion_;
   // The converted keys below it have been given to Engine::request_compaction.

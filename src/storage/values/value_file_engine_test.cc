@@ -59,7 +59,10 @@ Result<Model> scan_all(const EngineSnapshot& snapshot) {
 struct Change {
   EngineBatch to_batch() const {
     EngineBatch batch{.removed_ranges = removed_ranges};
-    for (const auto& [key, value] : entries) batch.entries.push_back({key, value});
+    for (const auto& [key, value] : entries) {
+      if (copies.contains(key)) batch.copies.push_back({batch.entries.size(), copies.at(key)});
+      batch.entries.push_back({key, value});
+    }
     return batch;
   }
   Model apply_to(Model model) const {
@@ -75,6 +78,7 @@ struct Change {
 
   std::vector<KeyRange> removed_ranges;
   std::map<std::string, std::optional<std::string>> entries;
+  std::map<std::string, CommonSpans> copies;
 };
 
 // Compresses two of three values, with two dictionaries.
@@ -161,7 +165,15 @@ class EngineHost {
       std::optional<std::string>& value = change.entries[format_key(draw_below(key_count))];
       if (draw_below(8) != 0) value = draw_value(draw_below(2 * large_value_bytes));
     }
+    for (const auto& [key, value] : change.apply_to(model)) {
+      if (!change.entries.contains(key) && draw_below(6) == 0) add_edit(change, key);
+    }
     return change;
+  }
+  void add_edit(Change& change, const std::string& key) {
+    Edit edit = draw_edit(model.at(key), random_);
+    change.entries[key] = std::move(edit.value);
+    change.copies[key] = std::move(edit.copies);
   }
 
   Status write_change(const Change& change) {
@@ -222,7 +234,8 @@ class EngineHost {
   std::mt19937_64 random_;
 
  public:
-  ValueFileOptions options{.min_value_bytes = 50, .max_file_bytes = 2 * kibibyte};
+  ValueFileOptions options{
+      .min_value_bytes = 50, .min_value_to_delta_ratio = 2, .max_file_bytes = 2 * kibibyte};
   bool compresses_values = false;
   WriteFault write_fault = WriteFault::none;
   std::unique_ptr<ValueFileEngine> engine;
@@ -317,6 +330,41 @@ TEST(ValueFileEngineTest, AFailedWriteKeepsTheFilesOfBothOutcomes) {
               fault == WriteFault::after_commit ? host.attempted_model : host.model);
     host.expect_only_listed_files();
   }
+}
+
+TEST(ValueFileEngineTest, SmallEditsWriteNoRecordUntilTheirDeltaReachesItsLimit) {
+  EngineHost host;
+  host.engine->enable_files();
+  ASSERT_TRUE(host.write_change({.entries = {{"k", host.draw_value(1000)}}}).ok());
+  for (int count = 0; count < 100; ++count) {
+    Change change;
+    host.add_edit(change, "k");
+    ASSERT_TRUE(host.write_change(change).ok());
+    ASSERT_EQ(host.read_model(), host.model);
+    const auto keys = host.open_key_engine();
+    EXPECT_LE((*keys->create_snapshot()->get("k", ReadMode::blocking, CachePolicy::keep))->size(),
+              sizeof(ValuePointer::Bytes) + host.model["k"].size() / 2);
+  }
+  EXPECT_GT(host.list_value_files().size(), 1);
+  EXPECT_LT(host.list_value_files().size(), 10);
+}
+
+TEST(ValueFileEngineTest, ACollectionThatStartsDuringAWriteKeepsTheRecordsOfItsDeltas) {
+  EngineHost host;
+  host.engine->enable_files();
+  ASSERT_TRUE(host.write_change(host.make_large_puts(1)).ok());
+  host.collect_all();
+  Change change = host.make_large_puts(2);
+  for (int number = 1; number < key_count; number += 2) {
+    host.add_edit(change, EngineHost::format_key(number));
+  }
+  host.write_fault = WriteFault::before_commit;
+  ASSERT_FALSE(host.write_change(change).ok());
+  ASSERT_TRUE(host.run_steps().ok());
+  ASSERT_TRUE(host.write_change(change).ok());
+  host.collect_all();
+  EXPECT_GT(host.engine->get_statistics().collected_file_count, 0);
+  EXPECT_EQ(host.read_model(), host.model);
 }
 
 TEST(ValueFileEngineTest, ACheckpointSurvivesAPowerLoss) {

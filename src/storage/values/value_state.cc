@@ -32,8 +32,8 @@ AlignedMemory& get_thread_memory() {
 }
 
 // Does not block. Any failure is ErrorCode::unavailable, and the blocking read then reports it.
-Status read_cached_value(const ValueState& state, const ValuePointer& pointer, std::string_view key,
-                         std::string& value) {
+Status read_cached_value(const ValueState& state, const ValuePointer& pointer,
+                         std::string_view delta, std::string_view key, std::string& value) {
   const Result<const ValueFile*> file = find_value_file(state, pointer);
   File* const open_file = file.ok() ? (*file)->find_open_file() : nullptr;
   // An attempt would start a buffered read.
@@ -43,7 +43,8 @@ Status read_cached_value(const ValueState& state, const ValuePointer& pointer, s
   char* const buffer = get_thread_memory().reserve_bytes(max_small_value_bytes);
   const std::string_view record(buffer, pointer.size);
   if (open_file->read_from_cache(pointer.offset, {buffer, pointer.size}) &&
-      (*file)->decode_value(record, pointer, key, value).ok()) {
+      (*file)->decode_value(record, pointer, key, value).ok() &&
+      apply_pointer_delta(delta, value).ok()) {
     return {};
   }
   return Error{ErrorCode::unavailable};
@@ -65,10 +66,10 @@ class ScanWindow {
     if (pointer) {
       entry.record_index = records_.add_pointer(*pointer);
       record_bytes_ += pointer->size;
-    } else {
-      entry.value_bytes = stored_bytes.size();
-      bytes_ += stored_bytes;
+      stored_bytes = ValuePointer::get_delta(stored_bytes);
     }
+    entry.value_bytes = stored_bytes.size();
+    bytes_ += stored_bytes;
     return !is_full() || visit_entries();
   }
 
@@ -82,7 +83,7 @@ class ScanWindow {
       std::string_view value = bytes.substr(entry.key_bytes, entry.value_bytes);
       bytes.remove_prefix(key.size() + value.size());
       if (entry.record_index) {
-        status_ = records_.decode_value(*entry.record_index, key, value_);
+        status_ = records_.decode_value(*entry.record_index, key, value, value_);
         value = value_;
       }
       is_continued = status_.ok() && visitor_(key, value);
@@ -115,7 +116,7 @@ class ScanWindow {
   bool is_streaming_;
   const Visitor& visitor_;
   std::vector<Entry> entries_;
-  // The keys of entries_, each followed by its value unless that is in a file.
+  // The keys of entries_, each followed by its value, or by its delta if it has a record.
   std::string bytes_;
   AlignedMemory memory_;
   AlignedMemory readahead_memory_;
@@ -134,15 +135,16 @@ class ValueSnapshot final : public EngineSnapshot {
     ASSIGN_OR_RETURN(Value stored, state_->keys->get(key, mode, policy));
     const std::optional<ValuePointer> pointer = find_pointer(stored);
     if (!pointer) return stored;
+    const std::string_view delta = ValuePointer::get_delta(*stored);
     std::string value;
     if (mode == ReadMode::memory_only) {
-      RETURN_IF_ERROR(read_cached_value(*state_, *pointer, key, value));
+      RETURN_IF_ERROR(read_cached_value(*state_, *pointer, delta, key, value));
     } else {
       AlignedMemory large_memory;
       RecordBatch batch(*state_, is_large(*pointer) ? large_memory : get_thread_memory());
       const std::size_t index = batch.add_pointer(*pointer);
       batch.read_records(state_->has_direct_reads);
-      RETURN_IF_ERROR(batch.decode_value(index, key, value));
+      RETURN_IF_ERROR(batch.decode_value(index, key, delta, value));
     }
     return make_value(std::move(value));
   }
@@ -188,16 +190,20 @@ class ValueSnapshot final : public EngineSnapshot {
     for (std::size_t index = 0; index < keys.size(); ++index) {
       const std::optional<ValuePointer> pointer = find_pointer(values[index].value_or(nullptr));
       if (!pointer) continue;
-      values[index].reset();
-      if (is_large(*pointer)) continue;
+      if (is_large(*pointer)) {
+        values[index].reset();
+        continue;
+      }
       batch.add_pointer(*pointer);
       key_indexes.push_back(index);
     }
     batch.read_records(state_->has_direct_reads);
     for (std::size_t record_index = 0; record_index < key_indexes.size(); ++record_index) {
       const std::size_t index = key_indexes[record_index];
+      const Value stored = std::exchange(values[index], std::nullopt).value();
       std::string value;
-      if (batch.decode_value(record_index, keys[index], value).ok()) {
+      if (batch.decode_value(record_index, keys[index], ValuePointer::get_delta(*stored), value)
+              .ok()) {
         values[index] = make_value(std::move(value));
       }
     }
@@ -214,7 +220,8 @@ class ValueSnapshot final : public EngineSnapshot {
         value.resize(std::max<std::size_t>(value.size(), pointer->value_bytes));
         return visitor(key, std::string_view(value).substr(0, pointer->value_bytes));
       }
-      status = read_cached_value(*state_, *pointer, key, value);
+      status =
+          read_cached_value(*state_, *pointer, ValuePointer::get_delta(stored_bytes), key, value);
       return status.ok() && visitor(key, value);
     };
     RETURN_IF_ERROR(
