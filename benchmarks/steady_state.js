@@ -44,7 +44,7 @@ const documentCount = Number(options.documents);
 const [readRate, writeRate] = [Number(options['read-rate']), Number(options['write-rate'])];
 const insertRate = writeRate / (1 + Number(options.scans));
 // The first shipment expires this long after the load has begun, when the run should be starting.
-const loadMs = 5000 + (1000 * documentCount) / Number(options['load-rate']);
+const loadMs = Math.round(5000 + (1000 * documentCount) / Number(options['load-rate']));
 
 /**
  * Returns the sums of the members' counters.

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "document/path.h"
 
 namespace waybill::document {
 namespace {
@@ -33,6 +34,20 @@ void Builder::append_beyond_buffer(std::string_view bytes) {
   size_ += bytes.size();
   if (size_ > buffer_.capacity()) buffer_.reserve(size_ + spare_bytes);
   buffer_.append(bytes);
+}
+
+Builder& Builder::append_elements(DocumentView array) {
+  std::uint32_t& next_index = open_containers_.back().next_index;
+  const char* const begin = array.get_element_bytes().data();
+  const char* end = begin;
+  auto element = array.begin();
+  for (; element != array.end() && parse_array_index(element->name) == next_index; ++element) {
+    ++next_index;
+    end = element->get_bytes().data() + element->get_bytes().size();
+  }
+  append_bytes({begin, end});
+  for (; element != array.end(); ++element) append_field(*element);
+  return *this;
 }
 
 void Builder::open_container(BsonType type) {

@@ -30,6 +30,8 @@ class Builder {
   Builder& append_field(const Field& field) { return append_value(field.name, field.value); }
   // Copies every field of `document`.
   Builder& append_fields(DocumentView document);
+  // Copies the elements of `array` into the open array, in one piece if their names are right.
+  Builder& append_elements(DocumentView array);
   // Copies encoded elements unchanged. Not for arrays.
   Builder& append_element_bytes(std::string_view elements) {
     append_bytes(elements);

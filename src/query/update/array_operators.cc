@@ -199,6 +199,12 @@ Status apply_array_operator(const UpdateNode& leaf, std::string_view name, Value
         "The field '{}' must be an array but is of type {}", leaf.path,
         document::get_type_name(current.type()));
   }
+  if (leaf.kind == UpdateKind::push && current.is_array() &&
+      get_push_clauses(leaf.operand).each.is_missing()) {
+    output.begin_array(name).append_elements(current.as_document());
+    output.append_value("", leaf.operand).end_nested();
+    return {};
+  }
   Elements elements;
   append_elements(elements, current);
   if (leaf.kind == UpdateKind::push) {

@@ -100,12 +100,31 @@ class Comparison {
     return false;
   }
 
+  // True if `new_array` begins with all of a nonempty `old_array`, whose elements then need no
+  // parsing.
+  bool is_unchanged_prefix(DocumentView old_array, DocumentView new_array) const {
+    const std::size_t offset = get_offset(old_array.as_array_value());
+    const auto next_modified = std::ranges::upper_bound(offsets_.modified, offset);
+    return !old_array.empty() &&
+           (next_modified == offsets_.modified.end() ||
+            *next_modified > offset + old_array.bytes().size()) &&
+           new_array.get_element_bytes().starts_with(old_array.get_element_bytes());
+  }
+
   // Describes changed and appended elements by index.
   bool compare_arrays(DocumentView old_array, DocumentView new_array) {
     const Container container{new_array.bytes().size(), totals_};
     const bool is_rewritten = is_listed(offsets_.rewritten, old_array.as_array_value());
     auto new_element = new_array.begin();
-    for (auto old_element = old_array.begin(); old_element != old_array.end(); ++old_element) {
+    auto old_element = old_array.begin();
+    if (is_unchanged_prefix(old_array, new_array)) {
+      const std::string_view old_bytes = old_array.get_element_bytes();
+      const std::string_view new_bytes = new_array.get_element_bytes().substr(0, old_bytes.size());
+      add_common_span(old_bytes, new_bytes);
+      old_element = DocumentView::Iterator(old_bytes.data() + old_bytes.size());
+      new_element = DocumentView::Iterator(new_bytes.data() + new_bytes.size());
+    }
+    for (; old_element != old_array.end(); ++old_element) {
       if (new_element == new_array.end()) return false;
       if (!is_unchanged(old_element->value, new_element->value)) {
         if (is_rewritten && has_later_change(old_element, new_element)) return false;
