@@ -1,6 +1,8 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
+#include <cstdint>
 
 namespace waybill {
 
@@ -15,5 +17,29 @@ inline void prefetch_bytes(const void* address, std::size_t byte_count) {
 
 // Starts to load the first fields of a stored value that a scan will visit soon.
 inline void prefetch_value(const char* bytes) { prefetch_bytes(bytes, 192); }
+
+// Memory that is used together, but is reached through a chain of pointers. Loading all of it at
+// once takes about as long as one cache miss. The memory may have been freed meanwhile.
+class PrefetchList {
+ public:
+  // Has no effect on a full list. Only the first 65,535 bytes count.
+  void add_bytes(const void* address, std::size_t byte_count) {
+    if (count_ == addresses_.size()) return;
+    addresses_[count_] = address;
+    byte_counts_[count_++] = byte_count < UINT16_MAX ? byte_count : UINT16_MAX;
+  }
+  template <typename T>
+  void add_object(const T& object) {
+    add_bytes(&object, sizeof(T));
+  }
+  void prefetch_all() const;
+
+ private:
+  static constexpr std::size_t capacity = 10;
+
+  std::uint16_t count_ = 0;
+  std::array<std::uint16_t, capacity> byte_counts_{};
+  std::array<const void*, capacity> addresses_{};
+};
 
 }  // namespace waybill

@@ -79,6 +79,9 @@ class Builder {
 
   // Returns the number of bytes in the buffer, including those that preceded the document.
   std::size_t size() const { return size_; }
+  // Returns the address of the next byte, unless the buffer grows. For prefetching.
+  const char* get_end() const { return buffer_.data() + size_; }
+  std::size_t get_spare_bytes() const { return buffer_.capacity() - size_; }
   void reserve(std::size_t byte_count) {
     if (byte_count > buffer_.capacity()) buffer_.reserve(byte_count);
   }

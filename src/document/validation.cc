@@ -17,16 +17,20 @@ class StructureValidator {
     }
     const char* end = skip_sized(position, limit, 0, 5);
     if (end == nullptr || end[-1] != '\0') return nullptr;
-    const char* terminator = end - 1;
-    for (position += 4; position != terminator;) {
+    return skip_elements(position + 4, end - 1, depth) == nullptr ? nullptr : end;
+  }
+
+  // The elements must end exactly at `limit`. Requires a zero byte at or after it.
+  [[gnu::always_inline]] const char* skip_elements(const char* position, const char* limit,
+                                                   int depth) {
+    while (position != limit) {
       const auto type = static_cast<BsonType>(*position);
-      // The terminator bounds this loop.
       for (++position; *position != '\0';) ++position;
-      if (position == terminator) return nullptr;
-      position = skip_payload(type, position + 1, terminator, depth);
+      if (position >= limit) return nullptr;
+      position = skip_payload(type, position + 1, limit, depth);
       if (position == nullptr) return nullptr;
     }
-    return end;
+    return position;
   }
 
   bool is_too_deep() const { return is_too_deep_; }
@@ -158,6 +162,12 @@ Status validate_document(std::string_view bytes) {
   if (document.bytes().size() == bytes.size()) return {};
   return make_error(ErrorCode::invalid_bson, "BSON length {} differs from the buffer size {}",
                     document.bytes().size(), bytes.size());
+}
+
+bool has_valid_first_elements(std::string_view bytes, std::size_t end_offset) {
+  CHECK(end_offset >= 4 && end_offset < bytes.size() && bytes.back() == '\0');
+  return StructureValidator().skip_elements(bytes.data() + 4, bytes.data() + end_offset, 0) !=
+         nullptr;
 }
 
 Status validate_id(ValueView id) {

@@ -12,6 +12,9 @@ namespace waybill::document {
 // levels. Like MongoDB, it does not require strings to be UTF-8. Fails with invalid_bson or
 // overflow.
 Status validate_document(std::string_view bytes);
+// Returns true if the bytes from the document's length prefix to `end_offset` are whole, valid
+// elements. Requires that `end_offset` is within `bytes`, and that their last is zero.
+bool has_valid_first_elements(std::string_view bytes, std::size_t end_offset);
 
 // Validates the document at the start of `bytes`, which may continue with other data.
 Result<DocumentView> parse_document_prefix(std::string_view bytes);

@@ -144,6 +144,15 @@ bool ReplicaSetClient::start_call(Call& call) {
   return primary_ && is_for_primary(options.policy) && !start_attempt(call, primary_).is_finished;
 }
 
+void ReplicaSetClient::list_memory(PrefetchList& list) const {
+  constexpr std::size_t used_bytes = 96;
+  list.add_bytes(this, used_bytes);
+  if (!primary_ || primary_->connection == nullptr) return;
+  // The reference count precedes it.
+  list.add_bytes(reinterpret_cast<const char*>(primary_.get()) - 2 * sizeof(void*), used_bytes);
+  rpc::Client::list_memory(primary_->connection, list);
+}
+
 bool ReplicaSetClient::accept_answer(const Call& call) const {
   if (!call.attempt || !call.attempt->pending.is_finished || !call.attempt->pending.status.ok()) {
     return false;

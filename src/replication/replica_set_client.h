@@ -142,6 +142,8 @@ class ReplicaSetClient {
   // Returns true if the call has succeeded.
   bool accept_answer(const Call& call) const;
   Task<Status> finish_call(Call& call);
+  // Adds the memory that start_call uses for the primary.
+  void list_memory(PrefetchList& list) const;
 
   // True while a majority of the members answers this client's discovery requests, and no primary
   // does. Those members then elect another primary, or the silent one hands over to them.

@@ -21,6 +21,7 @@
 #include "router/protocol/fail_point.h"
 #include "router/protocol/refusal_pacer.h"
 #include "router/protocol/request_backlog.h"
+#include "router/protocol/trailer_cache.h"
 #include "router/read/cursor_registry.h"
 #include "router/read/snapshot_lease.h"
 #include "router/write/contended_keys.h"
@@ -91,6 +92,7 @@ struct Services {
   FailPoint fail_point;
   CommandMonitor monitor;
   BufferBudget buffer_budget;
+  TrailerCache trailers;
   BufferPool request_buffers;
   BufferPool reply_buffers;
   // The most recently used is last.

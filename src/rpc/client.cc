@@ -93,6 +93,12 @@ class Client::Connection final : StreamHandler {
     send_ping();
   }
 
+  void list_memory(PrefetchList& list) const {
+    list.add_bytes(this,
+                   reinterpret_cast<const char*>(&peer_) - reinterpret_cast<const char*>(this));
+    if (stream_) stream_->list_memory(list);
+  }
+
   MonotonicTime get_silence_deadline() const {
     return last_input_time_ + client_.options_.silence_timeout;
   }
@@ -181,6 +187,10 @@ class Client::Connection final : StreamHandler {
     if (load.is_busy) runtime_.get_pacer().record_busy_reply();
     PendingCall* call = find_call(frame.header.call_id);
     if (call == nullptr) return;
+    if (call != std::exchange(prefetched_call_, nullptr)) call->caller_memory.prefetch_all();
+    // Replies mostly have the order of their requests.
+    if (const auto next = std::next(calls_.iterator_to(*call)); next != calls_.end())
+      prefetch_bytes(&*next, sizeof(PendingCall));
     call->admitted_percent = load.admitted_percent;
     if (frame.header.kind == FrameKind::error)
       return finish_call(*call, parse_error_body(frame.body));
@@ -312,6 +322,14 @@ class Client::Connection final : StreamHandler {
     return 0;
   }
 
+  void prefetch_state() const override {
+    if (calls_.empty()) return;
+    // An older call is more likely a write, whose reply takes longer.
+    prefetched_call_ = &calls_.back();
+    prefetch_bytes(prefetched_call_, sizeof(PendingCall));
+    prefetched_call_->caller_memory.prefetch_all();
+  }
+
   void handle_drain() override { writer_->write_fragments(); }
 
   void handle_close(const Error& error) override { close_stream(error); }
@@ -324,6 +342,8 @@ class Client::Connection final : StreamHandler {
   // One of calls_, or null. The others are in calls_by_id_. With many peers, a connection rarely
   // has a second call.
   PendingCall* unindexed_call_ = nullptr;
+  // Only for comparison, since it may have been destroyed.
+  mutable const PendingCall* prefetched_call_ = nullptr;
   std::uint64_t last_call_id_ = 0;
   std::uint16_t version_ = client_.identity_.versions.oldest;
   MonotonicTime last_input_time_;
@@ -388,6 +408,10 @@ Client::ConnectionHandle Client::get_connection(const Peer& peer) {
   std::unique_ptr<Connection>& connection = connections_[peer];
   if (!connection) connection = std::make_unique<Connection>(*this, peer);
   return connection.get();
+}
+
+void Client::list_memory(ConnectionHandle connection, PrefetchList& list) {
+  connection->list_memory(list);
 }
 
 void Client::start_call(PendingCall& pending, const MethodDescriptor& method,

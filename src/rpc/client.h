@@ -7,6 +7,7 @@
 #include <string>
 #include <type_traits>
 
+#include "base/prefetch.h"
 #include "base/result.h"
 #include "rpc/admission.h"
 #include "rpc/method.h"
@@ -79,6 +80,8 @@ class Client {
     bool is_request_borrowed = false;
     bool is_finished = false;
     Status status;
+    // What the caller uses once it has the reply.
+    PrefetchList caller_memory;
   };
 
   Client(Runtime& runtime, Identity identity, ClientOptions options = {});
@@ -137,6 +140,8 @@ class Client {
   }
   // A frequent caller keeps the result of get_connection, which is a search by the peer's strings.
   ConnectionHandle get_connection(const Peer& peer);
+  // Adds the memory that start_call uses.
+  static void list_memory(ConnectionHandle connection, PrefetchList& list);
   static void start_call(PendingCall& pending, const MethodDescriptor& method,
                          ConnectionHandle connection, const google::protobuf::MessageLite& request,
                          MonotonicTime deadline);

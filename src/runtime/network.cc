@@ -15,6 +15,13 @@ Stream::~Stream() {
   if (is_destroyed_ != nullptr) *is_destroyed_ = true;
 }
 
+void Stream::list_memory(PrefetchList& list) const {
+  constexpr std::size_t small_write_bytes = 128;
+  // The fields of a derived class follow.
+  list.add_bytes(this, 2 * sizeof(Stream));
+  list.add_bytes(output_.data(), small_write_bytes);
+}
+
 void Stream::resume_reading() {
   if (std::exchange(is_paused_, false)) request_delivery();
 }

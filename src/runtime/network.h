@@ -10,6 +10,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "base/result.h"
 #include "base/time.h"
 #include "runtime/input_buffer.h"
@@ -41,6 +42,8 @@ class StreamHandler {
   virtual void handle_close(const Error& error) = 0;
   // All output so far has been passed to the kernel.
   virtual void handle_drain() {}
+  // Input is about to be received, which takes longer than loading the memory that it will use.
+  virtual void prefetch_state() const {}
   // The peer of a TLS listener sent `input` in plain text. Returns the bytes to send, in plain
   // text, before the connection closes.
   virtual std::string refuse_plain_text(std::string_view /*input*/) { return {}; }
@@ -109,6 +112,9 @@ class Stream {
   // none of which may have been sent.
   void take_buffers(Stream& other);
   bool has_unconsumed_input() const { return !input_.empty(); }
+
+  // Adds the memory that a small write uses.
+  void list_memory(PrefetchList& list) const;
 
   virtual std::size_t get_unsent_bytes() const = 0;
   // "host:port"

@@ -38,6 +38,10 @@ void Pacer::set_fixed_period(Duration period) {
   is_paced_ = period > Duration();
 }
 
+Duration Pacer::get_period() const {
+  return std::min(period_, has_clients_ ? max_period_ * 2 / 3 : max_period_ - disk_wait_);
+}
+
 void Pacer::record_client_request(ClientHistory& history, MonotonicTime now) {
   has_clients_ = true;
   if (std::exchange(history.request_time, now) < window_.start_time) ++window_.active_client_count;

@@ -31,9 +31,7 @@ class Pacer {
   // A router's period is shorter at a higher rate, and below the maximum because a request also
   // waits for the tick that reads its reply. A member's is the longest that its routers allow, but
   // together with its requests' wait for the disk at most the maximum.
-  Duration get_period() const {
-    return std::min(period_, has_clients_ ? max_period_ * 2 / 3 : max_period_ - disk_wait_);
-  }
+  Duration get_period() const;
 
   void record_client_request(ClientHistory& history, MonotonicTime now);
   // For a request from another node, `allowed_delay` is that node's get_allowed_delay().

@@ -190,6 +190,7 @@ Task<Status> Dispatcher::prepare_attempt() {
 
 void Dispatcher::fill_header(const routing::RoutingTable& table, ShardId shard,
                              messages::RequestHeader& header) const {
+  context_.services.shards.prefetch_shard(shard);
   header.set_incarnation(to_underlying(table.get_incarnation()));
   header.set_routing_version(to_underlying(table.get_version()));
   header.set_shard_version(to_underlying(table.get_shard_version(shard)));

@@ -68,6 +68,7 @@ class Dispatcher {
     enum class Stage : std::uint8_t { unsent, sent, waiting, loading_shards };
 
     Progress send_request();
+    void list_memory(PrefetchList& list) const;
     Progress check_reply();
     // Follows a call that was not answered promptly, and a pause of this router.
     Task<Status> wait_for_reply(bool is_answered);

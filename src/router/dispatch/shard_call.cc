@@ -6,6 +6,11 @@ namespace {
 
 // A call cannot be evicted during its first wait, so that is much shorter than any stall.
 constexpr Duration max_first_wait = 30ms;
+// A shard's memory changes only with its connection.
+constexpr std::uint64_t operations_per_memory_list = 64;
+// The prefetched parts of a write's reply and of a read's.
+constexpr std::size_t small_reply_bytes = 256;
+constexpr std::size_t document_reply_bytes = 2560;
 
 }  // namespace
 
@@ -54,8 +59,26 @@ Progress Dispatcher::Call::send_request() {
       runtime.should_force_slow_path()) {
     return check_reply();
   }
+  list_memory(call_.attempt->pending.caller_memory);
+  if (dispatcher_.context_.operation_number % operations_per_memory_list == 0)
+    dispatcher_.context_.services.shards.update_memory_list(shard_);
   return {call_.attempt->pending.finished,
           std::min(client_->get_check_time(call_), call_.attempt->start_time + max_first_wait)};
+}
+
+void Dispatcher::Call::list_memory(PrefetchList& list) const {
+  const Context& context = dispatcher_.context_;
+  list.add_object(*this);
+  list.add_object(dispatcher_);
+  list.add_object(context);
+  list.add_bytes(context.reply.get_end(),
+                 std::min(context.reply.get_spare_bytes(),
+                          kind_ == RequestKind::write ? small_reply_bytes : document_reply_bytes));
+  list.add_object(context.connection);
+  list.add_bytes(state_, 1);
+  state_->health.list_memory(kind_, list);
+  list.add_bytes(client_, 64);
+  list.add_bytes(call_.attempt->member.get(), 64);
 }
 
 Progress Dispatcher::Call::check_reply() {

@@ -99,6 +99,14 @@ void ShardDirectory::install_shards(const messages::ListShardsReply& reply) {
   }
 }
 
+void ShardDirectory::update_memory_list(ShardId shard) {
+  const ShardState& state = *find_shard(shard);
+  memory_lists_.resize(shards_by_id_.size());
+  PrefetchList& list = memory_lists_[to_underlying(shard)] = {};
+  list.add_bytes(&state, sizeof(ShardState));
+  state.client->list_memory(list);
+}
+
 bool ShardDirectory::has_unaffected_traffic(std::optional<ShardId> shard) {
   return std::ranges::any_of(shards_, [shard](auto& entry) {
     auto& [other_shard, state] = entry;

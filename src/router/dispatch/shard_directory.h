@@ -81,6 +81,13 @@ class ShardDirectory {
     const std::size_t index = to_underlying(shard);
     return index < shards_by_id_.size() ? shards_by_id_[index] : nullptr;
   }
+  // Starts to load what a call to `shard` uses, as of the last update_memory_list.
+  void prefetch_shard(ShardId shard) const {
+    const std::size_t index = to_underlying(shard);
+    if (index < memory_lists_.size()) memory_lists_[index].prefetch_all();
+  }
+  // Requires a known shard.
+  void update_memory_list(ShardId shard);
   std::map<ShardId, ShardState>& get_shards() { return shards_; }
   // False if refusing the commands for `shard`, or else those for the config service, would free
   // connections for no other shard.
@@ -111,6 +118,8 @@ class ShardDirectory {
   std::map<ShardId, ShardState> shards_;
   // Null for an identifier that is not in shards_. The config service assigns consecutive ones.
   std::vector<ShardState*> shards_by_id_;
+  // Indexed like shards_by_id_.
+  std::vector<PrefetchList> memory_lists_;
   // Clients of earlier member lists, which calls may still use.
   std::vector<std::unique_ptr<replication::ReplicaSetClient>> replaced_clients_;
   // The highest version that a config member has announced.

@@ -55,6 +55,11 @@ class ShardHealth {
   bool is_failing(RequestKind kind) const { return get_waiters(kind).is_failing; }
 
   void record_call(RequestKind kind, MonotonicTime start_time, MonotonicTime now, bool is_answered);
+  // Adds the memory that a call of `kind` uses.
+  void list_memory(RequestKind kind, PrefetchList& list) const {
+    list.add_object(get_waiters(kind));
+    list.add_object(get_waiters(kind).durations);
+  }
   void record_shed_command() { shed_count_.increment(); }
 
   // Resumes when the waiting command must give up its call.

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/prefetch.h"
 
 namespace waybill::router {
 
@@ -20,6 +21,11 @@ class BufferPool {
     return buffer;
   }
 
+  // Starts to load the first bytes of the result of take_buffer.
+  void prefetch_buffer() const {
+    if (!buffers_.empty()) prefetch_bytes(buffers_.back().data(), prefetched_bytes);
+  }
+
   void return_buffer(std::string buffer) {
     if (buffer.capacity() <= std::string().capacity() || buffer.capacity() > max_buffer_bytes ||
         buffers_.size() == max_buffer_count) {
@@ -32,6 +38,7 @@ class BufferPool {
  private:
   static constexpr std::size_t max_buffer_bytes = 8 * kibibyte;
   static constexpr std::size_t max_buffer_count = 128;
+  static constexpr std::size_t prefetched_bytes = 320;
 
   std::vector<std::string> buffers_;
 };

@@ -78,12 +78,24 @@ Status check_capacity(const Command& command, Context& context) {
   return {};
 }
 
+// After a failure, the request has a name only if its BSON is valid.
+Status validate_and_parse(const wire::Message& message, Context& context) {
+  if (const LargeRequest* large_request = context.connection.large_request.get()) {
+    RETURN_IF_ERROR(large_request->validation);
+    return parse_request(message, context.request);
+  }
+  TrailerCache& trailers = context.services.trailers;
+  if (trailers.parse_known_request(message, context.request)) return {};
+  RETURN_IF_ERROR(validate_message(message));
+  RETURN_IF_ERROR(parse_request(message, context.request));
+  trailers.observe_request(message, context.request);
+  return {};
+}
+
 // Sets `command` if the request names one, even if the request is then refused.
 Status admit_command(const wire::Message& message, Context& context, const Command*& command) {
   Request& request = context.request;
-  const LargeRequest* large_request = context.connection.large_request.get();
-  RETURN_IF_ERROR(large_request != nullptr ? large_request->validation : validate_message(message));
-  Status parse_status = parse_request(message, request);
+  Status parse_status = validate_and_parse(message, context);
   command = find_command(request.name);
   RETURN_IF_ERROR(std::move(parse_status));
   if (command == nullptr || (command->has_trait(CommandTrait::test_only) &&
@@ -237,6 +249,18 @@ CommandRunner::RunningCommand::RunningCommand(Context& context)
         connection_.id);
   connection_.running_command = &context;
   context.operation_number = ++context.services.last_operation_number;
+}
+
+void CommandRunner::prefetch_fields() const {
+  constexpr std::size_t point_read_bytes = 1024;
+  prefetch_bytes(this, sizeof(*this) - OperationStorage::max_operation_bytes + point_read_bytes);
+}
+
+void CommandRunner::prefetch_messages() const {
+  prefetch_line(name_buffer_.data());
+  const messages::GetRequest& request = storage_.messages.get_request;
+  prefetch_bytes(&request.header(), sizeof(messages::RequestHeader));
+  prefetch_line(request.keys().data());
 }
 
 Progress CommandRunner::start_command(ConnectionState& connection, const wire::Message& message,

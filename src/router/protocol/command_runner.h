@@ -41,6 +41,11 @@ class CommandRunner {
   Progress resume_command(std::optional<Status> task_status);
   CommandOutcome finish_command(Status status);
 
+  // Starts to load the memory of a point command, in two steps of which the second reads that of
+  // the first.
+  void prefetch_fields() const;
+  void prefetch_messages() const;
+
   // False if the last command may have left large buffers in this runner.
   bool is_reusable() const { return is_reusable_; }
 

@@ -30,6 +30,8 @@ std::unique_ptr<CommandRunner> take_runner(Services& services) {
   if (services.idle_runners.empty()) return std::make_unique<CommandRunner>(services);
   std::unique_ptr<CommandRunner> runner = std::move(services.idle_runners.back());
   services.idle_runners.pop_back();
+  runner->prefetch_messages();
+  if (!services.idle_runners.empty()) services.idle_runners.back()->prefetch_fields();
   return runner;
 }
 
@@ -108,6 +110,7 @@ Task<> Connection::serve() {
       }
       continue;
     }
+    services_.reply_buffers.prefetch_buffer();
     services_.refusal_pacer.record_request();
     if (services_.request_backlog.should_defer_request()) {
       state_.has_excess_request = co_await wait_in_backlog();
@@ -141,8 +144,10 @@ Task<> Connection::serve() {
           task_status =
               co_await Interruptible(progress.take_task(), runner->wait_for_interruption());
         }
+        prefetch_bytes(this, sizeof(*this));
         progress = runner->resume_command(std::move(task_status));
       }
+      prefetch_bytes(stream_.get(), sizeof(Stream));
       outcome = runner->finish_command(progress.take_status());
       return_runner(services_, std::move(runner));
       if (outcome.is_shed && !services_.refusal_pacer.try_send_refusal()) co_await delay_refusal();
@@ -339,6 +344,11 @@ void Connection::handle_close(const Error& /*error*/) {
   if (command != nullptr && command->expects_reply)
     command->interrupt("its client's disconnection");
   state_.changed.notify_one();
+}
+
+void Connection::prefetch_state() const {
+  prefetch_bytes(this, sizeof(*this));
+  services_.request_buffers.prefetch_buffer();
 }
 
 void Connection::handle_drain() {

@@ -31,6 +31,7 @@ class Connection final : public ListHook<>,
   std::size_t handle_data(std::string_view data) override;
   void handle_close(const Error& error) override;
   void handle_drain() override;
+  void prefetch_state() const override;
   std::string refuse_plain_text(std::string_view input) override;
   void handle_eviction() override;
   MonotonicTime get_idle_start_time() const override;

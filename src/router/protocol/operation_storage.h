@@ -23,6 +23,8 @@ struct ReusedMessages {
 // The memory of one command's Operation.
 class OperationStorage {
  public:
+  static constexpr std::size_t max_operation_bytes = 3072;
+
   // Destroys the previous operation.
   template <typename Type, typename... Arguments>
   Operation& create_operation(Arguments&&... arguments) {
@@ -42,7 +44,7 @@ class OperationStorage {
   };
 
   std::unique_ptr<Operation, Destroyer> operation_;
-  alignas(std::max_align_t) std::array<std::byte, 3072> bytes_;
+  alignas(std::max_align_t) std::array<std::byte, max_operation_bytes> bytes_;
 };
 
 // Creates the operation that runs the current command.

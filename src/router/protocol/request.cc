@@ -28,7 +28,7 @@ Status check_type(const document::Field& field, BsonType type) {
                     document::get_type_name(field.value.type()), document::get_type_name(type));
 }
 
-Status parse_session(const document::Field& field, Request& request) {
+Status parse_session(const document::Field& field, SharedFields& request) {
   RETURN_IF_ERROR(check_type(field, BsonType::document));
   Arguments arguments(field.name, field.value.as_document());
   const ValueView id = arguments.get_value("id");
@@ -41,7 +41,7 @@ Status parse_session(const document::Field& field, Request& request) {
   return arguments.finish();
 }
 
-Status parse_transaction_number(const document::Field& field, Request& request) {
+Status parse_transaction_number(const document::Field& field, SharedFields& request) {
   if (!field.value.is_integer()) return check_type(field, BsonType::int64);
   if (field.value.to_int64() < 0) {
     return make_error(ErrorCode::bad_value, "txnNumber={} is negative", field.value.to_int64());
@@ -50,7 +50,7 @@ Status parse_transaction_number(const document::Field& field, Request& request) 
   return {};
 }
 
-Status parse_cluster_time(const document::Field& field, Request& request) {
+Status parse_cluster_time(const document::Field& field, SharedFields& request) {
   RETURN_IF_ERROR(check_type(field, BsonType::document));
   const document::Field time{"$clusterTime.clusterTime",
                              field.value.as_document().get("clusterTime")};
@@ -59,10 +59,7 @@ Status parse_cluster_time(const document::Field& field, Request& request) {
   return {};
 }
 
-Status parse_max_time(const document::Field& field, Request& request) {
-  // MongoDB reports a wrong type as a bad value, except in these commands.
-  if (!field.value.is_number() && (request.name == "aggregate" || request.name == "getMore"))
-    return check_type(field, BsonType::int64);
+Status parse_max_time(const document::Field& field, SharedFields& request) {
   const std::int64_t milliseconds = field.value.to_exact_int64().value_or(-1);
   if (milliseconds < 0 || milliseconds > max_time_limit_ms) {
     return make_error(ErrorCode::bad_value, "maxTimeMS={} is not an integer in [0, {}]",
@@ -106,7 +103,8 @@ Status parse_tag_sets(DocumentView tag_sets, ReadSettings& read) {
   return {};
 }
 
-Status parse_read_preference(const document::Field& field, ReadSettings& read) {
+Status parse_read_preference(const document::Field& field, SharedFields& request) {
+  ReadSettings& read = request.read;
   RETURN_IF_ERROR(check_type(field, BsonType::document));
   Arguments arguments(field.name, field.value.as_document());
   ASSIGN_OR_RETURN(read.preference, parse_read_mode(arguments.get_string("mode")));
@@ -129,7 +127,7 @@ void read_provenance(Arguments& arguments) {
                                       "getLastErrorDefaults", "internalWriteDefault"});
 }
 
-Status parse_read_concern(const document::Field& field, Request& request) {
+Status parse_read_concern(const document::Field& field, SharedFields& request) {
   RETURN_IF_ERROR(check_type(field, BsonType::document));
   Arguments arguments(field.name, field.value.as_document());
   TransactionFields& transaction = request.transaction;
@@ -173,7 +171,7 @@ bool is_valid_member_selection(ValueView members) {
 }
 
 // Every write waits for a durable majority, which satisfies j, fsync and any lower w.
-Status parse_write_concern(const document::Field& field, Request& request) {
+Status parse_write_concern(const document::Field& field, SharedFields& request) {
   RETURN_IF_ERROR(check_type(field, BsonType::document));
   request.has_write_concern = true;
   Arguments arguments(field.name, field.value.as_document());
@@ -200,14 +198,14 @@ Status parse_write_concern(const document::Field& field, Request& request) {
   return arguments.finish();
 }
 
-Status parse_api_option(const document::Field& field, Request& request) {
+Status parse_api_option(const document::Field& field, SharedFields& request) {
   RETURN_IF_ERROR(check_type(field, BsonType::boolean));
   request.has_api_option = true;
   request.is_api_strict |= field.name == "apiStrict" && field.value.as_boolean();
   return {};
 }
 
-Status parse_api_version(const document::Field& field, Request& request) {
+Status parse_api_version(const document::Field& field, SharedFields& request) {
   RETURN_IF_ERROR(check_type(field, BsonType::string));
   request.has_api_version = true;
   if (field.value.as_string() == "1") return {};
@@ -222,28 +220,66 @@ Status parse_marker(const document::Field& field, bool expected, bool& is_presen
   return make_error(ErrorCode::invalid_options, "{} can only be {}", field.name, expected);
 }
 
+Status parse_database(const document::Field& field, SharedFields& request) {
+  RETURN_IF_ERROR(check_type(field, BsonType::string));
+  request.database = field.value.as_string();
+  return {};
+}
+
+Status parse_transaction_start(const document::Field& field, SharedFields& request) {
+  return parse_marker(field, true, request.transaction.is_start);
+}
+
+Status parse_autocommit(const document::Field& field, SharedFields& request) {
+  return parse_marker(field, false, request.transaction.has_autocommit);
+}
+
+using FieldParser = Status (*)(const document::Field&, SharedFields&);
+
+// Returns null for a field that is not shared.
+FieldParser find_field_parser(std::string_view name) {
+  if (name == "$db") return parse_database;
+  if (name == "lsid") return parse_session;
+  if (name == "txnNumber") return parse_transaction_number;
+  if (name == "$clusterTime") return parse_cluster_time;
+  if (name == "$readPreference") return parse_read_preference;
+  if (name == "readConcern") return parse_read_concern;
+  if (name == "writeConcern") return parse_write_concern;
+  if (name == "maxTimeMS") return parse_max_time;
+  if (name == "apiVersion") return parse_api_version;
+  if (name == "apiStrict" || name == "apiDeprecationErrors") return parse_api_option;
+  if (name == "startTransaction") return parse_transaction_start;
+  if (name == "autocommit") return parse_autocommit;
+  return nullptr;
+}
+
+void add_own_field(const document::Field& field, Request& request) {
+  // currentOp shows the comment.
+  if (field.name != "comment") request.arguments.add_field(field);
+}
+
 Status parse_field(const document::Field& field, Request& request) {
-  const std::string_view name = field.name;
-  if (name == "$db") {
-    RETURN_IF_ERROR(check_type(field, BsonType::string));
-    request.database = field.value.as_string();
+  const FieldParser parse_shared_field = find_field_parser(field.name);
+  if (parse_shared_field == nullptr) {
+    add_own_field(field, request);
     return {};
   }
-  if (name == "lsid") return parse_session(field, request);
-  if (name == "txnNumber") return parse_transaction_number(field, request);
-  if (name == "$clusterTime") return parse_cluster_time(field, request);
-  if (name == "$readPreference") return parse_read_preference(field, request.read);
-  if (name == "readConcern") return parse_read_concern(field, request);
-  if (name == "writeConcern") return parse_write_concern(field, request);
-  if (name == "maxTimeMS") return parse_max_time(field, request);
-  if (name == "apiVersion") return parse_api_version(field, request);
-  if (name == "apiStrict" || name == "apiDeprecationErrors")
-    return parse_api_option(field, request);
-  if (name == "startTransaction") return parse_marker(field, true, request.transaction.is_start);
-  if (name == "autocommit") return parse_marker(field, false, request.transaction.has_autocommit);
-  // currentOp shows the comment.
-  if (name != "comment") request.arguments.add_field(field);
-  return {};
+  // MongoDB reports a wrong type as a bad value, except in these commands.
+  if (parse_shared_field == parse_max_time && !field.value.is_number() &&
+      (request.name == "aggregate" || request.name == "getMore")) {
+    return check_type(field, BsonType::int64);
+  }
+  return parse_shared_field(field, request);
+}
+
+// Returns the second field. Requires a first.
+DocumentView::Iterator parse_first_field(DocumentView body, Request& request) {
+  auto field = body.begin();
+  request.body = body;
+  request.name = field->name;
+  request.target = field->value;
+  request.arguments = Arguments(request.name);
+  return ++field;
 }
 
 // An OP_QUERY names its database in its namespace, and may wrap the command in $query.
@@ -271,6 +307,10 @@ Result<DocumentView> unwrap_legacy_command(const wire::Message& message, Request
 
 Status validate_message(const wire::Message& message) {
   RETURN_IF_ERROR(document::validate_document(message.body));
+  return validate_sequences(message);
+}
+
+Status validate_sequences(const wire::Message& message) {
   for (wire::DocumentSequence sequence : message.sequences) {
     while (!sequence.documents.empty()) {
       RETURN_IF_ERROR(document::validate_document(wire::take_document(sequence.documents)));
@@ -290,12 +330,8 @@ Status parse_request(const wire::Message& message, Request& request) {
 
 Status parse_command_body(DocumentView body, Request& request) {
   if (body.empty()) return make_error(ErrorCode::failed_to_parse, "the command document is empty");
-  auto field = body.begin();
-  request.body = body;
-  request.name = field->name;
-  request.target = field->value;
-  request.arguments = Arguments(request.name);
-  for (++field; field != body.end(); ++field) RETURN_IF_ERROR(parse_field(*field, request));
+  for (auto field = parse_first_field(body, request); field != body.end(); ++field)
+    RETURN_IF_ERROR(parse_field(*field, request));
 
   if (request.database.empty()) {
     return make_error(missing_database_code, "OP_MSG requests require a $db argument");
@@ -312,5 +348,15 @@ Status parse_command_body(DocumentView body, Request& request) {
   }
   return {};
 }
+
+bool parse_own_fields(DocumentView body, const char* end, Request& request) {
+  for (auto field = parse_first_field(body, request); field->get_bytes().data() != end; ++field) {
+    if (is_shared_field(field->name)) return false;
+    add_own_field(*field, request);
+  }
+  return true;
+}
+
+bool is_shared_field(std::string_view name) { return find_field_parser(name) != nullptr; }
 
 }  // namespace waybill::router

@@ -46,29 +46,10 @@ struct TransactionFields {
   std::optional<HybridTime> at_time;
 };
 
-// A command with the fields that all commands share parsed. The views point into the frame.
-struct Request {
-  // The collection, or the database if the command names none.
-  std::string_view get_namespace() const {
-    return collection_name.empty() ? database : collection_name;
-  }
-
-  bool uses_snapshot() const {
-    return transaction.has_autocommit || transaction.is_start || transaction.is_snapshot_level ||
-           transaction.at_time.has_value();
-  }
-
-  DocumentView body;
-  std::span<const wire::DocumentSequence> sequences;
-  // The first field: the command's name, and usually a collection's name.
-  std::string_view name;
-  ValueView target;
+// The fields that all commands share. TrailerCache copies them from one request to another, and
+// must redirect each view.
+struct SharedFields {
   std::string_view database;
-  // "<database>.<collection>", for commands that name a collection.
-  std::string collection_name;
-  // The command's own fields.
-  Arguments arguments;
-
   // The 16 bytes of lsid.id, or none.
   std::string_view session_id;
   std::optional<std::int64_t> transaction_number;
@@ -89,6 +70,29 @@ struct Request {
   bool is_api_strict = false;
 };
 
+// A command with its shared fields parsed. The views point into the frame.
+struct Request : SharedFields {
+  // The collection, or the database if the command names none.
+  std::string_view get_namespace() const {
+    return collection_name.empty() ? database : collection_name;
+  }
+
+  bool uses_snapshot() const {
+    return transaction.has_autocommit || transaction.is_start || transaction.is_snapshot_level ||
+           transaction.at_time.has_value();
+  }
+
+  DocumentView body;
+  std::span<const wire::DocumentSequence> sequences;
+  // The first field: the command's name, and usually a collection's name.
+  std::string_view name;
+  ValueView target;
+  // "<database>.<collection>", for commands that name a collection.
+  std::string collection_name;
+  // The command's own fields.
+  Arguments arguments;
+};
+
 // A request above max_inline_bytes, which background jobs share.
 struct LargeRequest {
   std::string frame;
@@ -99,6 +103,7 @@ struct LargeRequest {
 
 // Validates the BSON of `message`.
 Status validate_message(const wire::Message& message);
+Status validate_sequences(const wire::Message& message);
 
 // Fills `request` from a valid message, as far as it can if it fails.
 Status parse_request(const wire::Message& message, Request& request);
@@ -106,5 +111,10 @@ Status parse_request(const wire::Message& message, Request& request);
 // Fills `request` from the valid command document `body`. Keeps the shared fields that `body`
 // omits.
 Status parse_command_body(DocumentView body, Request& request);
+
+// Sets the body, name, target and arguments of `request` from the fields of `body` before `end`,
+// which is the start of a field other than the first. Returns false if one of them is shared.
+bool parse_own_fields(DocumentView body, const char* end, Request& request);
+bool is_shared_field(std::string_view name);
 
 }  // namespace waybill::router

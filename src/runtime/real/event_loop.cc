@@ -217,12 +217,18 @@ void EventLoop::read_priority_descriptors() {
 }
 
 void EventLoop::dispatch_pending_events() {
+  const auto find_owner = [this](std::size_t index) {
+    return index < pending_events_.size() ? static_cast<Pollable*>(pending_events_[index].data.ptr)
+                                          : nullptr;
+  };
+  for (const std::size_t index : {0, 1}) {
+    if (const Pollable* owner = find_owner(index)) prefetch_bytes(owner, prefetched_owner_bytes);
+  }
   while (!pending_events_.empty()) {
+    if (const Pollable* owner = find_owner(2)) prefetch_bytes(owner, prefetched_owner_bytes);
+    if (const Pollable* owner = find_owner(1)) owner->prefetch_handler();
     const epoll_event event = pending_events_.front();
     pending_events_ = pending_events_.subspan(1);
-    if (!pending_events_.empty() && pending_events_.front().data.ptr != nullptr) {
-      prefetch_bytes(pending_events_.front().data.ptr, prefetched_owner_bytes);
-    }
     if (event.data.ptr != nullptr) {
       static_cast<Pollable*>(event.data.ptr)->handle_events(event.events);
     }

@@ -25,6 +25,8 @@ class Pollable : public ListHook<> {
   virtual void handle_events(std::uint32_t events) = 0;
   // Called once for any number of EventLoop::request_end_of_turn calls in a turn.
   virtual void handle_end_of_turn() {}
+  // The next event is for this owner.
+  virtual void prefetch_handler() const {}
 
  protected:
   ~Pollable() = default;

@@ -53,6 +53,36 @@ TEST(EventLoopTest, ReadsOtherStreamsBeforeABacklogOfBulkStreams) {
   runtime.run_task(send_to_bulk_streams_first(runtime));
 }
 
+// After one byte, which makes the receiver edge-triggered, the sender writes `byte_count` and may
+// close. No later event can reveal what a read has left behind.
+Task<> send_last_input(Runtime& runtime, std::size_t byte_count, bool should_close) {
+  Streams senders;
+  Streams receivers;
+  co_await connect_streams(runtime, 1, Channel::client, senders, receivers);
+  BufferedStream& receiver = *receivers.front();
+  senders.front()->write("a");
+  EXPECT_TRUE((co_await receiver.read_at_least(1)).ok());
+  co_await yield(runtime);
+  senders.front()->write(std::string(byte_count, 'b'));
+  if (should_close) senders.clear();
+  const MonotonicTime deadline = runtime.get_deadline_after(20s);
+  EXPECT_TRUE((co_await receiver.read_at_least(1 + byte_count, deadline)).ok());
+  if (!should_close) co_return;
+  EXPECT_FALSE((co_await receiver.read_at_least(2 + byte_count, deadline)).ok());
+  EXPECT_TRUE(receiver.is_closed());
+}
+
+TEST(EventLoopTest, ReportsACloseThatArrivesWithTheLastInput) {
+  RealRuntime runtime;
+  runtime.run_task(send_last_input(runtime, 10, true));
+}
+
+TEST(EventLoopTest, ReadsInputThatExceedsOneRead) {
+  RealRuntime runtime;
+  for (const std::size_t byte_count : {200'000, 1'000'000, 8'000'000})
+    runtime.run_task(send_last_input(runtime, byte_count, false));
+}
+
 // Writes a byte to another node in each turn, while `client_count` clients have input. Returns the
 // most bytes that were left unsent, and then waits without input until all have been sent.
 Task<std::size_t> measure_deferred_bytes(Runtime& runtime, std::size_t client_count) {

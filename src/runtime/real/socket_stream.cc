@@ -17,8 +17,9 @@ constexpr Duration tls_handshake_timeout = 10s;
 constexpr int client_keep_alive_seconds = 5;
 // A client's larger message is transferred in steps of this size.
 constexpr std::size_t large_transfer_bytes = 128 * kibibyte;
+constexpr std::uint32_t input_events = EPOLLIN | EPOLLRDHUP;
 // Edge-triggered, because a paused stream leaves its input unread.
-constexpr std::uint32_t urgent_events = EPOLLIN | EPOLLOUT | EPOLLET;
+constexpr std::uint32_t urgent_events = input_events | EPOLLOUT | EPOLLET;
 // The fields of a typical StreamHandler that every input uses.
 constexpr std::size_t prefetched_handler_bytes = 512;
 // A member's documents are in the CPU's cache, but its many connections' output buffers are not. So
@@ -163,7 +164,7 @@ void SocketStream::attach_socket(FileDescriptor socket) {
   socket_ = std::move(socket);
   was_connected_ = true;
   if (is_internal_ && !tls_) set_min_shared_bytes(min_gathered_bytes);
-  interest_ = EPOLLIN;
+  interest_ = input_events;
   environment_.loop.add_descriptor(socket_.get(), interest_, *this, is_bulk_);
   if (is_urgent_) environment_.loop.add_urgent_descriptor(socket_.get(), urgent_events, *this);
   if (has_priority_) environment_.loop.prioritize_descriptor(socket_.get(), *this);
@@ -208,8 +209,11 @@ void SocketStream::close_socket() {
 
 void SocketStream::update_interest() {
   const bool is_output_blocked = get_unsent_bytes() > 0;
-  const std::uint32_t interest =
-      (is_input_blocked_ ? 0U : EPOLLIN) | (is_output_blocked ? EPOLLOUT : 0U);
+  // Epoll polls a level-triggered socket again in the turn after each event, when the socket has
+  // left the CPU's cache. So a socket is level-triggered only while it has unfinished transfers.
+  const std::uint32_t interest = (is_input_blocked_ ? 0U : input_events) |
+                                 (is_output_blocked ? EPOLLOUT : 0U) |
+                                 (is_output_blocked || may_have_input_ ? 0U : EPOLLET);
   if (std::exchange(interest_, interest) != interest) {
     environment_.loop.modify_descriptor(socket_.get(), interest, *this, is_bulk_);
   }
@@ -274,7 +278,7 @@ bool SocketStream::receive_input() {
 bool SocketStream::receive_some_input() {
   has_large_input_ = false;
   // The system call takes longer than these loads.
-  prefetch_bytes(get_handler(), prefetched_handler_bytes);
+  get_handler()->prefetch_state();
   for (std::size_t total_bytes = 0; total_bytes < large_transfer_bytes;) {
     const std::span<char> reserved = get_reserved_input();
     std::span<char> buffer = reserved.empty() ? environment_.read_buffer : reserved;
@@ -284,6 +288,9 @@ bool SocketStream::receive_some_input() {
       fail_stream(std::move(count).error());
       return false;
     }
+    // The end of the input follows the last data without an event of its own.
+    may_have_input_ =
+        has_peer_closed_ || (tls_ ? !tls_->is_socket_drained() : *count == buffer.size());
     if (*count == 0) return true;
     is_handshaking_ = false;
     total_bytes += *count;
@@ -341,11 +348,21 @@ Status SocketStream::send_output(std::size_t max_bytes) {
 void SocketStream::handle_events(std::uint32_t events) {
   if ((events & EPOLLOUT) != 0) request_flush();
   const bool is_broken = (events & (EPOLLHUP | EPOLLERR)) != 0;
+  has_peer_closed_ |= is_broken || (events & EPOLLRDHUP) != 0;
+  may_have_input_ |= events != EPOLLOUT;
   if (is_paused() && !is_broken) {
     if ((events & EPOLLIN) != 0) is_input_blocked_ = true;
     return request_flush();
   }
-  if (events != EPOLLOUT) receive_input();
+  if (events != EPOLLOUT && receive_input()) update_triggering();
+}
+
+void SocketStream::prefetch_handler() const {
+  prefetch_bytes(get_handler(), prefetched_handler_bytes);
+}
+
+void SocketStream::update_triggering() {
+  if (may_have_input_ == ((interest_ & EPOLLET) != 0)) request_flush();
 }
 
 void SocketStream::handle_end_of_turn() {

@@ -55,6 +55,7 @@ class SocketStream final : Pollable, public Stream, public ListHook<SocketStream
   void request_delivery() override;
   void handle_events(std::uint32_t events) override;
   void handle_end_of_turn() override;
+  void prefetch_handler() const override;
 
   Task<> run_setup(Task<Status> setup);
   Task<Status> connect_socket(Channel channel, const TlsContext* tls_context);
@@ -64,6 +65,8 @@ class SocketStream final : Pollable, public Stream, public ListHook<SocketStream
   void close_socket();
   void stop_polling();
   void update_interest();
+  // Has update_interest called at the end of the turn, if it may change EPOLLET.
+  void update_triggering();
   // Closes the socket now and reports `error` to the handler at the end of the turn.
   void fail_stream(Error error);
 
@@ -102,6 +105,9 @@ class SocketStream final : Pollable, public Stream, public ListHook<SocketStream
   bool is_bulk_ = false;
   // Input arrived while paused, so the socket is not polled for more.
   bool is_input_blocked_ = false;
+  // The socket may have input for which epoll has no further edge.
+  bool may_have_input_ = false;
+  bool has_peer_closed_ = false;
   // The last input was large, so the next one probably continues a large message.
   bool has_large_input_ = false;
   // handle_end_of_turn must read.

@@ -136,6 +136,8 @@ bool TlsSession::has_buffered_input() const {
   return records_ ? records_->has_buffered_input() : SSL_has_pending(session_.get()) == 1;
 }
 
+bool TlsSession::is_socket_drained() const { return records_ && records_->is_socket_drained(); }
+
 TlsContext::TlsContext(bool is_mutual)
     : context_(SSL_CTX_new(TLS_method()), SSL_CTX_free), is_mutual_(is_mutual) {}
 

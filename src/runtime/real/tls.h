@@ -49,6 +49,8 @@ class TlsSession {
   bool is_waiting_for_write() const;
   // Whether input has been read from the socket but not yet returned.
   bool has_buffered_input() const;
+  // True only if the last read_some has left nothing in the socket.
+  bool is_socket_drained() const;
 
  private:
   friend class TlsContext;

@@ -175,6 +175,7 @@ Result<std::size_t> TlsRecords::take_buffered_input(std::span<char> buffer) {
 
 // As after recv, a buffer that is not full means that the socket had no more.
 Result<std::size_t> TlsRecords::read_some(std::span<char> buffer) {
+  is_socket_drained_ = false;
   if (has_buffered_input()) return take_buffered_input(buffer);
   std::span<char> space = buffer;
   for (bool may_have_input = true; may_have_input && !space.empty();) {
@@ -194,6 +195,7 @@ Result<bool> TlsRecords::receive_records(std::span<char>& buffer) {
   const std::size_t requested_bytes =
       std::clamp(buffer.size(), max_record_bytes, scratch_bytes - max_record_bytes);
   const ssize_t count = ::recv(socket_, scratch + partial_bytes, requested_bytes, 0);
+  is_socket_drained_ = std::cmp_less(count, requested_bytes);
   if (count == 0) return make_tls_error("closed by the peer");
   if (count < 0) {
     if (errno == EAGAIN) return false;

@@ -38,6 +38,7 @@ class TlsRecords {
   Result<std::size_t> read_some(std::span<char> buffer);
   Result<std::size_t> write_some(std::string_view bytes);
   bool has_buffered_input() const { return has_backlog() && backlog_->has_input(); }
+  bool is_socket_drained() const { return is_socket_drained_; }
 
  private:
   enum class ContentType : char { alert = 21, handshake = 22, application_data = 23 };
@@ -104,6 +105,7 @@ class TlsRecords {
   int socket_;
   bool is_client_;
   bool is_key_update_requested_ = false;
+  bool is_socket_drained_ = false;
   std::unique_ptr<Backlog> backlog_;
   Protection input_;
   Protection output_;
