@@ -7,6 +7,7 @@ import { parseArgs } from 'node:util';
 import { startBench } from '../tests/harness/bench.js';
 import { startCluster } from '../tests/harness/cluster.js';
 import { runProcess, waybillBinary } from '../tests/harness/process.js';
+import { IdleStreams } from './idle_streams.js';
 import {
   FigureTable,
   getReport,
@@ -63,6 +64,11 @@ const shapes = {
     ...{ shards: 60, routers: 1, rates: [0], parts: ['Routers'], directory: '/dev/shm' },
     ...{ routerCpus: '0', memberCpus: '4-27', generatorCpus: '28-31' },
   },
+  'lone-client': {
+    ...{ shards: 3, routers: 1, rates: [0], traffic: { connections: 1, threads: 1 } },
+    ...{ routerCpus: '0-7', memberCpus: '8-19', generatorCpus: '20-31' },
+    parts: ['Routers', ...memberParts],
+  },
   'one-shard': {
     ...oneShard,
     rates: [20, 30, 50, 75, 85, 100, 125, 150].map((rate) => 1000 * rate),
@@ -89,6 +95,7 @@ const flags = /** @type {const} */ ({
   'rate-factor': { type: 'string', default: '1' },
   rates: { type: 'string' },
   'command-rate': { type: 'string' },
+  'idle-streams': { type: 'string' },
   secure: { type: 'boolean', default: false },
   set: { type: 'string', multiple: true },
   variant: { type: 'string', multiple: true },
@@ -106,6 +113,7 @@ it overloads the cluster, and report the last rate that met the latency targets.
 
 --rates replaces the shapes' rates, and --rate-factor multiplies them. Pings raise the commands per
 second to --command-rate, which paces routers from 1,000 each.
+--idle-streams COUNT repeats the first rate beside that many idle change streams, and then without.
 --set NAME=VALUE changes a setting, and each --variant NAME=VALUE adds a run with that setting.
 The exit code is 1 if an answer was wrong.
 
@@ -186,6 +194,7 @@ async function measureRate(startJob, nodes, shape, rate) {
       'Operations/s': report.operations_per_second,
       'Read p50 ms': report.latencies.all_reads?.p50_us / 1000,
       'Read p99 ms': report.latencies.all_reads?.p99_us / 1000,
+      'Write p50 ms': report.latencies.all_writes?.p50_us / 1000,
       'Write p99 ms': report.latencies.all_writes?.p99_us / 1000,
       Errors: report.totals.errors,
       'Stolen CPUs': (lastStolenMs - firstStolenMs) / (endMs - startMs),
@@ -196,6 +205,24 @@ async function measureRate(startJob, nodes, shape, rate) {
     pings?.stop();
     await pings?.result;
   }
+}
+
+/**
+ * @param {import('../tests/harness/cluster.js').Cluster} cluster
+ * @param {() => Promise<Record<string, number>>} measureJob
+ */
+async function measureIdleStreams(cluster, measureJob) {
+  const before = await measureJob();
+  const streams = await IdleStreams.open(cluster, Number(options['idle-streams']));
+  const figures = await measureJob();
+  const delaysMs = await streams.measureDelaysMs();
+  // The routers stop watching 10 s after their last stream.
+  await sleep(11_000);
+  const after = await measureJob();
+  for (const part of ['Routers', 'Primaries'].filter((each) => each in figures)) {
+    figures[`${part} without streams`] = (before[part] + after[part]) / 2;
+  }
+  return { ...figures, 'First event ms': delaysMs[0], 'Last event ms': Math.max(...delaysMs) };
 }
 
 /**
@@ -219,6 +246,9 @@ async function measureCluster(cluster, shape, seed) {
   }
 
   const rates = options.rates?.split(',').map(Number) ?? shape.rates;
+  if (options['idle-streams']) {
+    return measureIdleStreams(cluster, () => measureRate(startJob, nodes, shape, rates[0]));
+  }
   /** @type {Record<string, number> | undefined} */
   let result;
   for (const rate of rates.map((each) => each * Number(options['rate-factor']))) {

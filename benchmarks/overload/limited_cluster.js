@@ -8,7 +8,7 @@ import { CpuQuota } from './cpu_quota.js';
 /**
  * @typedef {import('../measurement.js').BenchFlags} BenchFlags
  * @typedef {import('../../tests/harness/cluster.js').NodeStatus} NodeStatus
- * @typedef {import('../measurement.js').ClusterFlagValues & {quota: string, duration: string, connections: string}} Options
+ * @typedef {import('../measurement.js').ClusterFlagValues & {quota: string, duration: string, connections: string, isSecure?: boolean}} Options
  */
 
 const recoveryMs = 2000;
@@ -36,7 +36,7 @@ export class LimitedCluster {
   static async run(options, binary, measure) {
     const settings = { cache_bytes: '128MiB', log_window_bytes: '64MiB' };
     const cluster = /** @type {import('../../tests/harness/cluster.js').Cluster} */ (
-      await startMeasuredCluster(options, settings, { binary })
+      await startMeasuredCluster(options, settings, { binary, isSecure: options.isSecure })
     );
     const limited = new LimitedCluster(cluster, options);
     try {

@@ -125,8 +125,9 @@ Task<Status> Benchmark::run_phase(Phase phase, std::string_view name) {
     co_return make_error(ErrorCode::operation_failed, "{} commands failed",
                          workload_.phase_failure_count.load());
   }
-  if (name.empty()) co_return Status();
   const Duration elapsed = runtime_.get_monotonic_time() - start_time;
+  if (phase == Phase::connect) report_.totals["connect_us"] = to_microseconds(elapsed);
+  if (name.empty()) co_return Status();
   if (phase == Phase::load) report_.totals["load_us"] = to_microseconds(elapsed);
   print_message(fmt::format("{} {} shipments in {:.1f} s", name,
                             workload_.history.get_index_count(), to_seconds(elapsed)));

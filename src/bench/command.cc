@@ -99,6 +99,8 @@ void add_load_options(OptionGroup group, Options& options) {
   group.add_number("--threads", options.thread_count, 1, 256, "Event loop threads");
   group.add_number("--connections", options.connection_count, 1, 1'000'000,
                    "Connections, each with one request in flight");
+  group.add_number("--connect-concurrency", options.connect_concurrency, 1, 1'000'000,
+                   "Connections of each thread that connect and log in at the same time");
   group.add_number("--rate", options.rate, 0, 1e8,
                    "Operations per second of this generator, open loop; 0 is a closed loop");
   group.add_number("--warmup", options.warmup_seconds, 0, 1e7, "Seconds checked but not measured");

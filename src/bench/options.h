@@ -79,6 +79,7 @@ struct Options {
 
   std::size_t thread_count = 4;
   std::size_t connection_count = 64;
+  std::size_t connect_concurrency = 8;
   double rate = 0;
   double warmup_seconds = 0;
   double duration_seconds = 10;

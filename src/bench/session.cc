@@ -115,8 +115,10 @@ Task<Status> Session::authenticate(MonotonicTime deadline) {
   first.begin_document("options").append_boolean("skipEmptyExchange", true).end_nested();
   CO_ASSIGN_OR_RETURN(const DocumentView challenge,
                       co_await run_sasl_step(first, scram.get_first_message(), deadline));
+  // Like a driver's pool, the sessions derive the keys of their one password once.
+  thread_local security::ScramKeyCache key_cache;
   CO_ASSIGN_OR_RETURN(const std::string proof,
-                      scram.answer_challenge(get_payload(challenge), scram_key_cache_));
+                      scram.answer_challenge(get_payload(challenge), key_cache));
   document::Builder second;
   second.append_int32("saslContinue", 1)
       .append_value("conversationId", challenge.get("conversationId"));

@@ -58,7 +58,6 @@ class Session {
   std::size_t router_ = 0;
   MonotonicTime return_home_time_ = no_deadline;
   std::optional<wire::Client> client_;
-  security::ScramKeyCache scram_key_cache_;
   std::string id_;
   std::int64_t transaction_number_ = 0;
   std::uint64_t operation_time_ = 0;

@@ -7,7 +7,7 @@
 namespace waybill::bench {
 namespace {
 
-// Connections per worker that connect, load or verify at the same time.
+// Connections per worker that load or verify at the same time.
 constexpr std::size_t bulk_concurrency = 8;
 // Below 101, so that a look-up of small documents needs no cursor.
 constexpr std::uint64_t max_bulk_count = 100;
@@ -38,7 +38,9 @@ Task<> Worker::run_clients(Phase phase) {
     if (options_.rate > 0) tasks.spawn(run_open_loop());
   } else {
     connected_count_ = 0;
-    for (std::size_t index = 0; index < std::min(bulk_concurrency, clients_.size()); ++index) {
+    const std::size_t concurrency =
+        phase == Phase::connect ? options_.connect_concurrency : bulk_concurrency;
+    for (std::size_t index = 0; index < std::min(concurrency, clients_.size()); ++index) {
       tasks.spawn(phase == Phase::connect ? connect_clients()
                                           : process_batches(clients_[index], phase));
     }
@@ -142,6 +144,7 @@ void Worker::record_sample(const Sample& sample, const ShipmentClient& client,
   store_maximum<std::uint64_t>(progress_.max_latency_us, latency_us);
   if (!status.ok()) {
     ++report_.totals["errors"];
+    if (is_write(sample.operation)) ++report_.totals["failed_writes"];
     if (report_.errors_by_code[get_code_name(status.error().code)]++ == 0) {
       fmt::print(stderr, "{} failed: {}\n",
                  operation_names[static_cast<std::size_t>(sample.operation)],
