@@ -4,10 +4,12 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <openssl/conf.h>
 #include <openssl/ssl.h>
 #include <sys/socket.h>
 
 #include <filesystem>
+#include <fstream>
 
 #include "base/bytes.h"
 #include "runtime/real/posix.h"
@@ -220,6 +222,33 @@ TEST_P(TlsTest, ReportsTheEndAfterTheLastData) {
   send_to_session(record + take_peer_output());
   EXPECT_EQ(read_at_session(), "last");
   EXPECT_THAT(error_, HasSubstr("closed by the peer"));
+}
+
+// Exits with 0 if a system configuration enables kernel TLS, but not for a TlsSession.
+[[noreturn]] void check_kernel_tls(const std::string& path) {
+  std::ofstream(path) << "openssl_conf = main\n[main]\nssl_conf = ssl\n[ssl]\n"
+                         "system_default = defaults\n[defaults]\nOptions = KTLS\n";
+  OPENSSL_init_ssl(0, nullptr);
+  CHECK(CONF_modules_load_file(path.c_str(), nullptr, 0) == 1);
+  std::filesystem::remove(path);
+  static const SSL* last_session = nullptr;
+  const auto record_session = [](void* session, void*, CRYPTO_EX_DATA*, int, auto, void*) {
+    last_session = static_cast<const SSL*>(session);
+  };
+  CHECK(SSL_get_ex_new_index(0, nullptr, record_session, nullptr, nullptr) >= 0);
+  const auto uses_kernel_tls = [] {
+    return (SSL_get_options(last_session) & SSL_OP_ENABLE_KTLS) != 0;
+  };
+  CHECK(SSL_new(SSL_CTX_new(TLS_method())) != nullptr && uses_kernel_tls());
+  const FileDescriptor socket(::socket(AF_INET, SOCK_STREAM, 0));
+  const TlsSession session = TlsContext::create({}, false)->make_server_session(socket.get());
+  std::_Exit(uses_kernel_tls() ? 1 : 0);
+}
+
+// The kernel would encrypt with the key and the nonces of TlsRecords.
+TEST(TlsConfigurationDeathTest, IgnoresKernelTlsInTheSystemConfiguration) {
+  const std::string path = fmt::format("{}openssl-{}.cnf", testing::TempDir(), ::getpid());
+  EXPECT_EXIT(check_kernel_tls(path), testing::ExitedWithCode(0), "");
 }
 
 INSTANTIATE_TEST_SUITE_P(Peers, TlsTest,

@@ -27,8 +27,8 @@ constexpr std::size_t max_record_bytes = header_bytes + max_body_bytes;
 constexpr std::size_t max_batch_bytes = 4 * max_content_bytes;
 // Holds a batch, and a partial record or a key update before it.
 constexpr std::size_t scratch_bytes = 5 * max_record_bytes;
-// Below the limit of AES-GCM (RFC 8446, section 5.5).
-constexpr std::uint64_t max_records_per_key = std::uint64_t{1} << 24U;
+// In a row. A key update of 27 bytes takes as long as several requests, and needs no login.
+constexpr int max_empty_record_count = 32;
 
 constexpr std::size_t message_header_bytes = 4;
 // Of a session ticket, which is the longest message that is accepted.
@@ -149,6 +149,7 @@ bool TlsRecords::Protection::open_record(std::span<char> record) {
 TlsRecords::TlsRecords(int socket, const Parameters& parameters)
     : socket_(socket),
       is_client_(parameters.is_client),
+      max_records_per_key_(parameters.max_records_per_key),
       input_(parameters, /*is_sender=*/false),
       output_(parameters, /*is_sender=*/true) {}
 
@@ -214,18 +215,25 @@ Result<bool> TlsRecords::receive_records(std::span<char>& buffer) {
 Status TlsRecords::open_records(std::span<char>& input, std::span<char>& buffer) {
   while (input.size() >= header_bytes) {
     const std::size_t body_bytes = load_big_endian<std::uint16_t>(&input[header_prefix.size()]);
-    if (input[0] != header_prefix[0] || body_bytes <= tag_bytes || body_bytes > max_body_bytes) {
-      return make_tls_error(fmt::format("a record has type={} and length={}",
-                                        static_cast<unsigned char>(input[0]) + 0U, body_bytes));
+    if (input[0] != header_prefix[0]) {
+      return abort_with_alert(SSL_AD_UNEXPECTED_MESSAGE,
+                              fmt::format("a record has type={}", static_cast<int>(input[0])));
+    }
+    if (body_bytes <= tag_bytes || body_bytes > max_body_bytes) {
+      return abort_with_alert(
+          body_bytes > tag_bytes ? SSL_AD_RECORD_OVERFLOW : SSL_AD_BAD_RECORD_MAC,
+          fmt::format("a record has length={}", body_bytes));
     }
     if (input.size() < header_bytes + body_bytes) break;
     const std::span<char> record = input.first(header_bytes + body_bytes);
     input = input.subspan(record.size());
-    if (!input_.open_record(record)) return make_tls_error("a record is not authentic");
+    if (!input_.open_record(record))
+      return abort_with_alert(SSL_AD_BAD_RECORD_MAC, "a record is not authentic");
     const std::string_view plain(record.data() + header_bytes, body_bytes - tag_bytes);
     // Zeros may follow the type.
     const std::size_t type_offset = plain.find_last_not_of('\0');
-    if (type_offset == std::string_view::npos) return make_tls_error("a record has no type");
+    if (type_offset == std::string_view::npos)
+      return abort_with_alert(SSL_AD_UNEXPECTED_MESSAGE, "a record has no type");
     RETURN_IF_ERROR(
         handle_content(ContentType{plain[type_offset]}, plain.substr(0, type_offset), buffer));
   }
@@ -234,11 +242,19 @@ Status TlsRecords::open_records(std::span<char>& input, std::span<char>& buffer)
 
 Status TlsRecords::handle_content(ContentType type, std::string_view content,
                                   std::span<char>& buffer) {
+  if (type == ContentType::application_data && !content.empty()) {
+    empty_record_count_ = 0;
+  } else if (++empty_record_count_ > max_empty_record_count) {
+    return abort_with_alert(SSL_AD_UNEXPECTED_MESSAGE,
+                            fmt::format("more than {} records in a row have no application data",
+                                        max_empty_record_count));
+  }
   if (type == ContentType::handshake) return handle_handshake(content);
   if (type == ContentType::alert) return make_alert_error(content);
   if (type != ContentType::application_data ||
       (has_backlog() && !backlog_->partial_message.empty())) {
-    return make_tls_error(fmt::format("unexpected content type={}", static_cast<int>(type)));
+    return abort_with_alert(SSL_AD_UNEXPECTED_MESSAGE,
+                            fmt::format("unexpected content type={}", static_cast<int>(type)));
   }
   const std::size_t byte_count = content.copy(buffer.data(), buffer.size());
   buffer = buffer.subspan(byte_count);
@@ -247,7 +263,8 @@ Status TlsRecords::handle_content(ContentType type, std::string_view content,
 }
 
 Status TlsRecords::handle_handshake(std::string_view content) {
-  if (content.empty()) return make_tls_error("a handshake record is empty");
+  if (content.empty())
+    return abort_with_alert(SSL_AD_UNEXPECTED_MESSAGE, "a handshake record is empty");
   std::string& messages = get_backlog().partial_message.append(content);
   while (messages.size() >= message_header_bytes) {
     const std::size_t size =
@@ -260,12 +277,26 @@ Status TlsRecords::handle_handshake(std::string_view content) {
       is_key_update_requested_ |= messages == key_update_request;
       input_.update_key();
     } else if (!is_ticket) {
-      return make_tls_error(fmt::format("unexpected handshake message of type={} and size={}",
-                                        static_cast<int>(messages.front()), size));
+      const bool has_bad_flag = messages.size() == key_update.size() &&
+                                messages.starts_with(key_update.substr(0, message_header_bytes));
+      return abort_with_alert(has_bad_flag ? SSL_AD_ILLEGAL_PARAMETER : SSL_AD_UNEXPECTED_MESSAGE,
+                              fmt::format("unexpected handshake message of type={} and size={}",
+                                          static_cast<int>(messages.front()), size));
     }
     messages.erase(0, size);
   }
   return {};
+}
+
+Error TlsRecords::abort_with_alert(int description, std::string_view cause) {
+  is_aborted_ = true;
+  if (!has_backlog() || backlog_->unsent_records.empty()) {
+    const std::array<char, 2> alert{SSL3_AL_FATAL, static_cast<char>(description)};
+    std::array<char, header_bytes + sizeof(alert) + 1 + tag_bytes> record{};
+    output_.seal_record(ContentType::alert, {alert.data(), alert.size()}, record.data());
+    std::ignore = send_bytes({record.data(), record.size()});
+  }
+  return make_tls_error(cause);
 }
 
 Result<std::size_t> TlsRecords::send_bytes(std::string_view bytes) const {
@@ -276,6 +307,7 @@ Result<std::size_t> TlsRecords::send_bytes(std::string_view bytes) const {
 }
 
 Result<std::size_t> TlsRecords::write_some(std::string_view bytes) {
+  if (is_aborted_) return *backlog_->input_error;
   if (has_backlog() && !backlog_->unsent_records.empty()) {
     const std::size_t sealed_bytes = backlog_->sealed_bytes;
     CHECK(bytes.size() >= sealed_bytes, "a write of {} bytes repeats one of {}", bytes.size(),
@@ -288,7 +320,7 @@ Result<std::size_t> TlsRecords::write_some(std::string_view bytes) {
   char* const scratch = get_scratch();
   char* end = scratch;
   if (std::exchange(is_key_update_requested_, false) ||
-      output_.get_record_count() >= max_records_per_key) {
+      output_.get_record_count() >= max_records_per_key_) {
     end = output_.seal_record(ContentType::handshake, key_update, end);
     output_.update_key();
   }

@@ -29,6 +29,9 @@ class TlsRecords {
     std::string_view read_secret;
     std::string_view write_secret;
     bool is_client;
+    // A write under a key that has protected this many records begins with a key update. The
+    // default is below the limit of AES-GCM (RFC 8446, section 5.5).
+    std::uint64_t max_records_per_key = std::uint64_t{1} << 24U;
   };
 
   TlsRecords(int socket, const Parameters& parameters);
@@ -99,6 +102,8 @@ class TlsRecords {
   Status open_records(std::span<char>& input, std::span<char>& buffer);
   Status handle_content(ContentType type, std::string_view content, std::span<char>& buffer);
   Status handle_handshake(std::string_view content);
+  // Sends a fatal alert unless other output is waiting. Every later write fails.
+  Error abort_with_alert(int description, std::string_view cause);
   // Returns the number of bytes that the kernel has accepted.
   Result<std::size_t> send_bytes(std::string_view bytes) const;
 
@@ -106,6 +111,10 @@ class TlsRecords {
   bool is_client_;
   bool is_key_update_requested_ = false;
   bool is_socket_drained_ = false;
+  bool is_aborted_ = false;
+  // Consecutive received records without application data.
+  int empty_record_count_ = 0;
+  std::uint64_t max_records_per_key_;
   std::unique_ptr<Backlog> backlog_;
   Protection input_;
   Protection output_;
