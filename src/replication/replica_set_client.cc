@@ -141,7 +141,10 @@ bool ReplicaSetClient::is_check_due(const MemberState& member, MonotonicTime now
 bool ReplicaSetClient::start_call(Call& call) {
   CallOptions& options = call.options;
   options.search_deadline = std::min(options.deadline, options.search_deadline);
-  return primary_ && is_for_primary(options.policy) && !start_attempt(call, primary_).is_finished;
+  MemberPointer member = is_for_primary(options.policy)
+                             ? primary_
+                             : select_member(members_, options, options.policy != Policy::follower);
+  return member && !start_attempt(call, std::move(member)).is_finished;
 }
 
 void ReplicaSetClient::list_memory(PrefetchList& list) const {
@@ -217,10 +220,10 @@ Task<Status> ReplicaSetClient::call_each_member(Call& call, Policy policy) {
       make_error(ErrorCode::unavailable, "no member of {} answered", replica_set_.name());
   // The followers' excess must not overload the primary too.
   while (const MemberPointer member =
-             select_member(untried, call.options, includes_primary && !shed_error)) {
+             call.attempt ? call.attempt->member
+                          : select_member(untried, call.options, includes_primary && !shed_error)) {
     std::erase(untried, member);
-
-    start_attempt(call, member);
+    if (!call.attempt) start_attempt(call, member);
     Status status = co_await finish_attempt(*call.attempt, false);
     call.attempt.reset();
     if (status.ok()) co_return status;
