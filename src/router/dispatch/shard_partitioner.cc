@@ -82,6 +82,22 @@ const ShardPartitioner::Ownership& ShardPartitioner::get_ownership(
   return ownership;
 }
 
+std::vector<ShardPart> partition_document_keys(const routing::RoutingTable& table,
+                                               IntervalSet intervals) {
+  // The owner and the index of each interval.
+  std::vector<std::pair<ShardId, std::size_t>> owners(intervals.size());
+  for (std::size_t index = 0; index < intervals.size(); ++index)
+    owners[index] = {table.find_owner(intervals[index].min), index};
+  std::ranges::sort(owners);
+  std::vector<ShardPart> parts;
+  for (const auto& [shard, index] : owners) {
+    if (parts.empty() || parts.back().shard != shard)
+      parts.push_back({shard, table.get_shard_version(shard)});
+    parts.back().intervals.push_back(std::move(intervals[index]));
+  }
+  return parts;
+}
+
 query::KeySelection select_routed_keys(document::DocumentView filter,
                                        const document::ShardKeyPattern& pattern,
                                        document::Collation collation) {

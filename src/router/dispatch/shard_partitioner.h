@@ -64,4 +64,8 @@ query::KeySelection select_routed_keys(document::DocumentView filter,
 void copy_intervals(const IntervalSet& intervals,
                     google::protobuf::RepeatedPtrField<messages::Interval>& target);
 
+// As ShardPartitioner::partition_intervals, for intervals of one document key each.
+std::vector<ShardPart> partition_document_keys(const routing::RoutingTable& table,
+                                               IntervalSet intervals);
+
 }  // namespace waybill::router

@@ -207,15 +207,20 @@ Task<Status> ShardScan::plan_windows(Context& context) {
 }
 
 void ShardScan::open_window(ShardPartitioner& partitioner) {
-  const IntervalSet window =
+  IntervalSet window =
       windows_.take_window(key_direction_.value_or(document::Direction::ascending));
   if (windows_.is_divided()) window_filter_ = windows_.make_filter(window);
   // The first stream takes over what is yet to be sorted, so that a limit bounds all of it.
   std::vector<ScanStream> earlier_streams = std::exchange(streams_, {});
-  for (ShardPart& part : partitioner.partition_intervals(*view_.table, window)) {
+  CHECK(!window.empty(), "a window has no interval");
+  std::vector<ShardPart> parts = reads_by_key_
+                                     ? partition_document_keys(*view_.table, std::move(window))
+                                     : partitioner.partition_intervals(*view_.table, window);
+  streams_.reserve(parts.size());
+  for (ShardPart& part : parts) {
     streams_.push_back({.part = std::move(part), .operation_time = operation_time_});
   }
-  CHECK(!streams_.empty(), "no shard owns a window of interval count={}", window.size());
+  CHECK(!streams_.empty(), "no shard owns a window");
   ScanStream& first_stream = streams_.front();
   for (ScanStream& stream : earlier_streams) {
     first_stream.needs_sort |= !stream.buffer.empty();
