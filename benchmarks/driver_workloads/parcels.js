@@ -8,7 +8,10 @@ const hexKeyCount = 0x10000;
 
 /** @param {number} number */
 function makeScatteredKey(number) {
-  return `P${createHash('md5').update(String(number)).digest('hex').slice(0, 12 + (number % 9))}`;
+  return `P${createHash('md5')
+    .update(String(number))
+    .digest('hex')
+    .slice(0, 12 + (number % 9))}`;
 }
 
 export class Parcels {
