@@ -85,8 +85,10 @@ void Pacer::evaluate_window(MonotonicTime now) {
     const Duration member_period =
         std::min(window_.max_allowed_delay,
                  std::max(max_period_ / 2, elapsed * max_member_requests_per_tick / request_count));
-    period_ = std::min(max_period_, has_clients_ ? elapsed * max_requests_per_tick / request_count
-                                                 : member_period);
+    // A router's keeps its members' ticks long, and its own cheap when it is nearly saturated.
+    const Duration router_period =
+        std::max(max_period_ / 3, elapsed * max_requests_per_tick / request_count);
+    period_ = std::min(max_period_, has_clients_ ? router_period : member_period);
   }
   disk_wait_ = window_.disk_wait_count * 100 > request_count
                    ? window_.disk_wait_sum / window_.disk_wait_count

@@ -48,9 +48,11 @@ TEST_F(PacerTest, PacesAnOpenLoopUntilItsRateFalls) {
   EXPECT_EQ(pacer_.get_commit_interval(), Duration());
 }
 
-TEST_F(PacerTest, RouterTicksMoreOftenAtAHigherRate) {
-  run_clients(1000, 50us);
-  EXPECT_EQ(pacer_.get_allowed_delay(), 800us);
+TEST_F(PacerTest, RouterTicksUpToThreeTimesAsOftenAtAHigherRate) {
+  run_clients(1000, 100us);
+  EXPECT_EQ(pacer_.get_allowed_delay(), 1600us);
+  run_clients(1000, 25us);
+  EXPECT_EQ(pacer_.get_allowed_delay(), 1ms);
 }
 
 TEST_F(PacerTest, MemberTicksAsOftenAsItsRoutersAllow) {
