@@ -136,8 +136,11 @@ async function measureReconnections({ cluster }) {
     },
     { cpus: options['client-cpus'] },
   );
-  const { totals } = await getReport(clients).finally(() => sleep(1000).then(job.stop));
+  // The clients' disconnections belong to the surge.
+  await clients.result.catch(() => {}).then(() => sleep(1000));
+  job.stop();
   const report = await getReport(job);
+  const { totals } = await getReport(clients);
   return {
     'All logins, s': totals.connect_us / 1e6,
     'Read p99 ms': getWorstP99Ms(report, 'all_reads'),
