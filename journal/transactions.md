@@ -98,6 +98,8 @@ Each of the eleven deliberate bugs of transactions in `tests/mutations` failed a
 | A transaction read two documents with one unique key | The check ignored keys that were released after the snapshot | The history indexes removed entries |
 | 100 snapshots took a primary to 2.4 GB | Each built an undo of the whole collection | An undo covers only the scanned keys, and all share one limit |
 | A `deleteMany` held 875 MiB | Old documents counted toward no limit | They count |
+| A participant on old disks resumed without its half of a commit | Routers witnessed only the coordinator's entry | The decision lists each prepare's time |
+| 64 limited reads evicted the pin of an open cursor | The shard guessed which scans had ended | Each write lists the versions that the router still uses |
 | A commit succeeded after its role was revoked | It needed only a login | It needs the statements' privileges |
 
 A prepared transaction's decision may use 128 KiB of the space that a set keeps for catalog changes. A test on exhausted disks passed with and without that

@@ -36,8 +36,7 @@ inline constexpr rpc::Method<CommitTransactionRequest, Decision> commit_transact
 inline constexpr rpc::Method<ListTransactionsRequest, ListTransactionsReply> list_transactions{549};
 
 // Coordinator to participant.
-inline constexpr rpc::Method<PrepareTransactionRequest, TransactionAcknowledgement>
-    prepare_transaction{546};
+inline constexpr rpc::Method<PrepareTransactionRequest, PrepareEvidence> prepare_transaction{546};
 // Coordinator or router to participant.
 inline constexpr rpc::Method<FinishTransactionRequest, TransactionAcknowledgement>
     finish_transaction{547};

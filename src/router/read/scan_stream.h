@@ -59,6 +59,8 @@ struct ScanStream {
   // Its last call failed.
   bool has_failed = false;
   ScanBuffer buffer;
+  // See Transaction::used_versions.
+  std::shared_ptr<const std::pair<ShardId, std::uint64_t>> used_version;
 
   // True if the stream's next document cannot be known without another batch.
   bool needs_batch() const { return !is_complete && (buffer.empty() || needs_sort); }

@@ -10,6 +10,7 @@
 #include "router/read/entry_changes.h"
 #include "router/read/local_scan.h"
 #include "router/read/spilled_sort.h"
+#include "router/transaction/transaction.h"
 
 namespace waybill::router {
 namespace {
@@ -258,6 +259,7 @@ Task<Result<bool>> ShardScan::repartition_streams(Context& context) {
     for (ShardPart& part : parts) {
       ScanStream successor{std::move(part), position, streams_[index].operation_time,
                            streams_[index].position_version};
+      successor.used_version = streams_[index].used_version;
       streams_.push_back(std::move(successor));
     }
   }
@@ -358,6 +360,12 @@ Task<Status> ShardScan::scan_batch(Context& context, Dispatcher& dispatcher, Sca
     CO_ASSIGN_OR_RETURN(reply, std::move(result));
     stream.lease = SnapshotLease::create(context, stream.part.shard, reply);
     stream.position_version = stream.part.shard_version;
+    if (const std::uint64_t version = reply.next_position().write_set_version();
+        version != 0 && context.transaction && !stream.used_version) {
+      stream.used_version =
+          std::make_shared<std::pair<ShardId, std::uint64_t>>(stream.part.shard, version);
+      context.transaction->used_versions.push_back(stream.used_version);
+    }
   }
   const bool is_packed = request.packs_documents() && reply.is_sorted();
   if (is_ordered_ && !is_packed && reply.sort_keys_size() != reply.documents_size()) {

@@ -45,6 +45,13 @@ Result<Target> find_target(Context& context) {
   return target;
 }
 
+// See ShardState::commit_time.
+void record_evidence(Services& services, ShardId shard, std::uint64_t set_id, std::uint64_t time) {
+  ShardState* const state = services.shards.find_shard(shard);
+  if (state != nullptr && state->client->get_replica_set().id() == set_id)
+    state->commit_time = std::max(state->commit_time, HybridTime{time});
+}
+
 // Repeats `request` until the coordinator has answered. A failure leaves the outcome unknown.
 template <typename Request>
 Task<Result<Decision>> call_coordinator(Context& context, rpc::Method<Request, Decision> method,
@@ -60,8 +67,12 @@ Task<Result<Decision>> call_coordinator(Context& context, rpc::Method<Request, D
       if (state->client->get_replica_set().id() != token.coordinator_set_id || !state->is_listed)
         co_return Decision();
       decision = co_await state->client->call_primary_idempotent(method, request, deadline);
-      if (decision.ok() && state->client->get_replica_set().id() == token.coordinator_set_id)
-        state->commit_time = std::max(state->commit_time, HybridTime{decision->commit_time()});
+      if (decision.ok()) {
+        record_evidence(services, token.coordinator, token.coordinator_set_id,
+                        decision->commit_time());
+        for (const messages::PrepareEvidence& prepare : decision->prepares())
+          record_evidence(services, ShardId{prepare.shard_id()}, prepare.set_id(), prepare.time());
+      }
     }
     if (decision.ok() || !is_internal_code(decision.error().code)) co_return decision;
     services.shards.start_loading();

@@ -112,6 +112,11 @@ Task<Status> fill_snapshot_context(Context& context, ShardId shard,
   }
   snapshot.mutable_opened_shard_ids()->Add(transaction.opened_shard_ids.begin(),
                                            transaction.opened_shard_ids.end());
+  std::erase_if(transaction.used_versions, [](const auto& used) { return used.expired(); });
+  for (const auto& used : transaction.used_versions) {
+    const auto [owner, version] = *used.lock();
+    if (owner == shard) snapshot.add_used_write_set_versions(version);
+  }
   snapshot.set_was_collection_absent(transaction.absent_names.contains(collection_name));
   for (const messages::Participant& participant : transaction.participants) {
     if (ShardId{participant.shard().id()} != shard) continue;

@@ -70,6 +70,8 @@ struct Transaction {
 
   // By name. Each is created before the first write to it, or else before the commit.
   std::map<std::string, PendingCollection, std::less<>> pending_collections;
+  // The shard and the ScanPosition.write_set_version of each scan that may continue.
+  std::vector<std::weak_ptr<const std::pair<ShardId, std::uint64_t>>> used_versions;
   // Were sent a write, and so may hold locks.
   std::set<ShardId> written_shards;
   // Have changed documents. The first is the coordinator.

@@ -30,7 +30,12 @@ Result<Decision> read_decision(WriteBatch& write_batch,
   ASSIGN_OR_RETURN(const storage::Value horizon, write_batch.read(decision_horizon_key));
   RETURN_IF_ERROR(time);
   RETURN_IF_ERROR(unfinished);
-  if (*time) return make_decision(Decision::COMMITTED, decode_time(*time));
+  if (*time) {
+    ASSIGN_OR_RETURN(Decision decision,
+                     parse_record<Decision>(std::string_view(**time).substr(sizeof(HybridTime))));
+    decision.MergeFrom(make_decision(Decision::COMMITTED, decode_time(*time)));
+    return decision;
+  }
   if (*unfinished) {
     ASSIGN_OR_RETURN(const auto record, parse_record<UnfinishedCommit>(**unfinished));
     return make_decision(Decision::COMMITTED, HybridTime{record.commit_time()});
@@ -79,8 +84,11 @@ Task<Result<Decision>> Coordinator::resolve_transaction(
       error.outcome_unknown = true;
       co_return error;
     }
-    if (transaction->commit_time != HybridTime{})
-      co_return make_decision(Decision::COMMITTED, transaction->commit_time);
+    if (transaction->commit_time != HybridTime{}) {
+      Decision decision = make_decision(Decision::COMMITTED, transaction->commit_time);
+      decision.MergeFrom(transaction->decision);
+      co_return decision;
+    }
   }
   while (true) {
     CO_RETURN_IF_ERROR(write_batch.check_primary());
@@ -95,11 +103,12 @@ Task<Result<Decision>> Coordinator::resolve_transaction(
   }
 }
 
-Task<Status> Coordinator::prepare_participants(const messages::CommitTransactionRequest& request) {
+Task<Status> Coordinator::prepare_participants(const messages::CommitTransactionRequest& request,
+                                               Decision& decision) {
   const MonotonicTime deadline =
       context_.runtime.get_deadline_after(context_.options.transaction_prepare_timeout);
   std::vector<messages::PrepareTransactionRequest> prepares(request.participants_size() - 1);
-  std::vector<Task<Result<messages::TransactionAcknowledgement>>> calls;
+  std::vector<Task<Result<messages::PrepareEvidence>>> calls;
   for (messages::PrepareTransactionRequest& prepare : prepares) {
     const messages::Participant& participant =
         request.participants(static_cast<int>(calls.size()) + 1);
@@ -109,8 +118,11 @@ Task<Status> Coordinator::prepare_participants(const messages::CommitTransaction
     calls.push_back(peers_.get_client(participant.shard())
                         .call_primary(methods::prepare_transaction, prepare, deadline));
   }
-  for (const auto& reply : co_await when_all(context_.runtime, std::move(calls)))
+  for (auto& reply : co_await when_all(context_.runtime, std::move(calls))) {
     CO_RETURN_IF_ERROR(reply);
+    reply->set_shard_id(request.participants(decision.prepares_size() + 1).shard().id());
+    *decision.add_prepares() = *std::move(reply);
+  }
   co_return Status();
 }
 
@@ -124,9 +136,10 @@ Task<> Coordinator::run_commit(TransactionPointer transaction,
   Status status = write_batch.check_primary();
   // Each reply carries the hybrid time, so the commit's time follows every prepare's.
   if (status.ok() && !record.participants().empty())
-    status = co_await prepare_participants(request);
+    status = co_await prepare_participants(request, transaction->decision);
   const CommitRecordStager stage_records = [&](HybridTime time, std::uint32_t /*change_count*/) {
-    write_batch.put(concatenate_key(decision_tag, id), encode_time(time),
+    write_batch.put(concatenate_key(decision_tag, id),
+                    encode_time(time) + transaction->decision.SerializeAsString(),
                     MutationKind::put_uncached);
     record.set_commit_time(to_underlying(time));
     if (record.participants().empty()) return;

@@ -25,7 +25,9 @@ class Coordinator {
 
  private:
   Task<> run_commit(TransactionPointer transaction, messages::CommitTransactionRequest request);
-  Task<Status> prepare_participants(const messages::CommitTransactionRequest& request);
+  // Fills decision.prepares.
+  Task<Status> prepare_participants(const messages::CommitTransactionRequest& request,
+                                    messages::Decision& decision);
   Task<Status> send_decision(std::string id, messages::Participant participant,
                              messages::Decision decision);
   Task<> send_abort(std::string id, messages::Participant participant);

@@ -45,7 +45,8 @@ void stage_part_removals(WriteBatch& write_batch, const Transaction& transaction
 
 }  // namespace
 
-Task<Status> Participant::prepare_transaction(const messages::PrepareTransactionRequest& request) {
+Task<Result<messages::PrepareEvidence>> Participant::prepare_transaction(
+    const messages::PrepareTransactionRequest& request) {
   CO_RETURN_IF_ERROR(context_.replica.check_primary());
   const TransactionPointer transaction =
       context_.transactions.find_transaction(request.transaction_id());
@@ -54,14 +55,18 @@ Task<Status> Participant::prepare_transaction(const messages::PrepareTransaction
     co_return make_aborted_error(context_);
   }
   context_.catalog.get_locks().begin_commit(*transaction);
-  Status status = co_await log_parts(*transaction, request.coordinator());
+  Result<HybridTime> time = co_await log_parts(*transaction, request.coordinator());
   if (transaction->get_state() == State::committing)
     context_.transactions.abort_transaction(transaction->id);
-  co_return status;
+  if (!time.ok()) co_return std::move(time).error();
+  messages::PrepareEvidence evidence;
+  evidence.set_set_id(context_.replica.get_replica_set().id());
+  evidence.set_time(to_underlying(*time));
+  co_return evidence;
 }
 
-Task<Status> Participant::log_parts(Transaction& transaction,
-                                    const messages::Participant& coordinator) {
+Task<Result<HybridTime>> Participant::log_parts(Transaction& transaction,
+                                                const messages::Participant& coordinator) {
   const Options& options = context_.options;
   WriteBatch write_batch(context_);
   CO_RETURN_IF_ERROR(write_batch.check_primary());
@@ -92,7 +97,7 @@ Task<Status> Participant::log_parts(Transaction& transaction,
     };
     CO_RETURN_IF_ERROR(co_await write_batch.commit_step(step));
   }
-  co_return Status();
+  co_return write_batch.get_last_position().time;
 }
 
 Task<Status> Participant::finish_transaction(const messages::FinishTransactionRequest& request) {

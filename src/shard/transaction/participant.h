@@ -16,11 +16,14 @@ class Participant {
   void stop_tasks() { tasks_.cancel_all(); }
 
   // Their contracts are in messages/transaction.proto.
-  Task<Status> prepare_transaction(const messages::PrepareTransactionRequest& request);
+  Task<Result<messages::PrepareEvidence>> prepare_transaction(
+      const messages::PrepareTransactionRequest& request);
   Task<Status> finish_transaction(const messages::FinishTransactionRequest& request);
 
  private:
-  Task<Status> log_parts(Transaction& transaction, const messages::Participant& coordinator);
+  // Returns the time of the last entry.
+  Task<Result<HybridTime>> log_parts(Transaction& transaction,
+                                     const messages::Participant& coordinator);
   void begin_finish(const TransactionPointer& transaction, const messages::Decision& decision);
   Task<> run_finish(TransactionPointer transaction, messages::Decision decision);
   Task<Status> log_decision(Transaction& transaction, const messages::Decision& decision);

@@ -85,10 +85,9 @@ Task<Result<rpc::SharedReply<messages::ScanReply>>> scan_snapshot_documents(
   if (version != 0 && write_set != nullptr) {
     const storage::Memtable* changes =
         is_pinned ? write_set->find_pinned_changes(version) : &write_set->get_changes();
-    if (changes == nullptr) {
-      co_return make_error(ErrorCode::transaction_too_large,
-                           "the transaction has too many unfinished cursors over its own writes");
-    }
+    if (changes == nullptr)
+      co_return make_error(ErrorCode::internal_error, "write_set_version={} is not pinned",
+                           version);
     own_changes = *changes;
   }
   CO_ASSIGN_OR_RETURN(ScanSnapshots::Entry view, co_await reader.build_view(access, own_changes));
@@ -101,7 +100,6 @@ Task<Result<rpc::SharedReply<messages::ScanReply>>> scan_snapshot_documents(
     co_return make_error(ErrorCode::overloaded, "{} scans are open", ScanSnapshots::max_count);
   const absl::Cleanup release_view = [&] { snapshots.release_entry(snapshot_id); };
   scan.set_snapshot_id(snapshot_id);
-  const std::uint64_t limit = scan.stages().empty() ? scan.limit() : 0;
   CO_ASSIGN_OR_RETURN(rpc::SharedReply<messages::ScanReply> reply,
                       co_await scan_documents(context.read_context, scan));
   // A scan that has waited may have been planned with an index that the view lacks.
@@ -112,14 +110,11 @@ Task<Result<rpc::SharedReply<messages::ScanReply>>> scan_snapshot_documents(
   reply.message.set_operation_time(to_underlying(reader.get_time()));
   // Every batch reads the same state, so no document moves between them.
   if (reply.message.has_next_position()) reply.message.mutable_next_position()->clear_log_time();
-  const bool has_reached_limit = limit > 0 && reply.message.is_sorted() &&
-                                 std::cmp_greater_equal(reply.message.documents_size(), limit);
-  const bool needs_pin = reply.message.next_position().index_id() != 0 && !has_reached_limit;
+  const bool needs_pin = reply.message.next_position().index_id() != 0;
   if (needs_pin) reply.message.mutable_next_position()->set_write_set_version(version);
   CO_RETURN_IF_ERROR(reader.check_current());
   if (own_changes && needs_pin && !is_pinned)
     write_set->pin_version(version, *std::move(own_changes));
-  if (is_pinned && !needs_pin && write_set != nullptr) write_set->unpin_version(version);
   co_return reply;
 }
 

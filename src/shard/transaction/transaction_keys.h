@@ -4,7 +4,7 @@
 // encoded messages::TransactionId, and integers are big-endian.
 //
 //   "tc"                          CommitMarker of the last commit
-//   "td" id                       commit_time:8, on the coordinator of a committed transaction
+//   "td" id                       commit_time:8 Decision.prepares, on the coordinator of a commit
 //   "th"                          time:8; "td" keys of earlier snapshots may have been removed
 //   "tl" commit_time id           LateCommit
 //   "tm"                          time:8; "tl" keys of earlier commits may have been removed

@@ -83,7 +83,7 @@ void TransactionService::register_handlers(rpc::Server& server) {
     return coordinator_.resolve_transaction(request);
   });
   server.register_handler(methods::prepare_transaction, [this](auto&& request) {
-    return acknowledge(participant_.prepare_transaction(request));
+    return participant_.prepare_transaction(request);
   });
   server.register_handler(methods::finish_transaction, [this](auto&& request) {
     return acknowledge(participant_.finish_transaction(request));

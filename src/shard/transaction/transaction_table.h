@@ -30,6 +30,8 @@ struct Transaction : LockTable::Holder {
   MonotonicTime due_time;
   // Set when its commit entry is applied.
   HybridTime commit_time{};
+  // On the coordinator. It has only `prepares`.
+  messages::Decision decision;
 
   // The rest is for a prepared one.
   messages::Participant coordinator;

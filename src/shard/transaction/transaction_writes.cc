@@ -128,6 +128,8 @@ Task<Result<messages::TransactionWriteReply>> StatementWriter::execute() {
   if (request_.context().transaction_id().empty() || write_->statements().empty())
     co_return make_error(ErrorCode::bad_value, "the request has no transaction or no statement");
   CO_RETURN_IF_ERROR(co_await reader_.open());
+  const auto& used = request_.context().used_write_set_versions();
+  get_transaction().write_set.retain_versions({used.data(), used.data() + used.size()});
   const int count =
       request_.matched_keys().empty() ? write_->statements_size() : request_.matched_keys_size();
   messages::TransactionWriteReply reply;

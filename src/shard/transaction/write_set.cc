@@ -35,22 +35,14 @@ std::optional<storage::Value> WriteSet::find_document(std::string_view storage_k
   return writes_[found->second].new_document;
 }
 
-const storage::Memtable* WriteSet::find_pinned_changes(std::uint64_t version) {
-  const auto pin = std::ranges::find(pins_, version, &Pin::version);
-  if (pin == pins_.end()) return nullptr;
-  pins_.splice(pins_.end(), pins_, pin);
-  return &pin->changes;
+const storage::Memtable* WriteSet::find_pinned_changes(std::uint64_t version) const {
+  const auto pin = pins_.find(version);
+  return pin == pins_.end() ? nullptr : &pin->second;
 }
 
-void WriteSet::pin_version(std::uint64_t version, storage::Memtable changes) {
-  constexpr std::size_t max_pin_count = 64;
-  if (pins_.size() == max_pin_count) pins_.pop_front();
-  pins_.push_back({version, std::move(changes)});
-}
-
-void WriteSet::unpin_version(std::uint64_t version) {
-  const auto pin = std::ranges::find(pins_, version, &Pin::version);
-  if (pin != pins_.end()) pins_.erase(pin);
+void WriteSet::retain_versions(std::span<const std::uint64_t> versions) {
+  std::erase_if(pins_,
+                [&](const auto& pin) { return std::ranges::count(versions, pin.first) == 0; });
 }
 
 void WriteSet::add_write(Write write, std::span<const Mutation> index_entries) {
@@ -74,8 +66,8 @@ void WriteSet::add_write(Write write, std::span<const Mutation> index_entries) {
     return;
   }
   Write& earlier = writes_[found->second];
-  const auto is_retaining = [&](const Pin& pin) {
-    return pin.changes.find(earlier.storage_key) == earlier.new_document;
+  const auto is_retaining = [&](const auto& pin) {
+    return pin.second.find(earlier.storage_key) == earlier.new_document;
   };
   if (std::ranges::any_of(pins_, is_retaining))
     retained_bytes_ += get_document_bytes(earlier.new_document);

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <list>
 #include <map>
 #include <span>
 #include <string>
@@ -39,11 +38,14 @@ class WriteSet {
   std::size_t get_memory_bytes() const { return byte_count_ + old_bytes_ + retained_bytes_; }
   // Rises with every write.
   std::uint64_t get_version() const { return version_; }
-  // Returns get_changes() of a pinned version, or null if later pins have evicted it.
-  const storage::Memtable* find_pinned_changes(std::uint64_t version);
-  // `changes` are those of `version`. Each call needs one of unpin_version.
-  void pin_version(std::uint64_t version, storage::Memtable changes);
-  void unpin_version(std::uint64_t version);
+  // Returns get_changes() of a pinned version, or null.
+  const storage::Memtable* find_pinned_changes(std::uint64_t version) const;
+  // `changes` are those of `version`.
+  void pin_version(std::uint64_t version, storage::Memtable changes) {
+    pins_.try_emplace(version, std::move(changes));
+  }
+  // Unpins all others.
+  void retain_versions(std::span<const std::uint64_t> versions);
   // Returns nullopt unless the document has been written.
   std::optional<storage::Value> find_document(std::string_view storage_key) const;
 
@@ -51,11 +53,6 @@ class WriteSet {
   void add_write(Write write, std::span<const Mutation> index_entries);
 
  private:
-  struct Pin {
-    std::uint64_t version = 0;
-    storage::Memtable changes;
-  };
-
   std::vector<Write> writes_;
   std::map<std::string, std::size_t, std::less<>> write_indexes_;
   storage::Memtable changes_;
@@ -63,8 +60,7 @@ class WriteSet {
   std::size_t old_bytes_ = 0;
   std::size_t retained_bytes_ = 0;
   std::uint64_t version_ = 0;
-  // The most recently used is last.
-  std::list<Pin> pins_;
+  std::map<std::uint64_t, storage::Memtable> pins_;
 };
 
 inline std::size_t get_document_bytes(const storage::Value& document) {
