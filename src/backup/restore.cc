@@ -136,6 +136,7 @@ class CollectionRestore {
       messages::CreateCollectionRequest request;
       request.set_name(metadata_.name());
       request.set_collation(metadata_.collation());
+      if (metadata_.is_view()) request.set_options(metadata_.options());
       *request.mutable_origin() = origin_;
       co_return co_await run_command(cluster_, methods::create_collection, request);
     }

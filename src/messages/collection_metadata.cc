@@ -12,6 +12,13 @@ CollectionReference make_reference(const routing::CollectionMetadata& metadata) 
   return reference;
 }
 
+Status refuse_view(const routing::CollectionMetadata& metadata) {
+  constexpr ErrorCode command_not_supported_on_view{166};
+  if (!metadata.is_view()) return {};
+  return make_error(command_not_supported_on_view, "{} is a view, not a collection",
+                    metadata.name());
+}
+
 Result<std::vector<query::IndexSpecification>> parse_indexes(
     const routing::CollectionMetadata& metadata) {
   const document::DocumentView collation(metadata.collation());

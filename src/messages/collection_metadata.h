@@ -23,6 +23,9 @@ inline constexpr std::uint32_t max_initial_range_count = 1'000'000;
 
 CollectionReference make_reference(const routing::CollectionMetadata& metadata);
 
+// Fails if the collection is a view, for a command that needs documents or indexes of its own.
+Status refuse_view(const routing::CollectionMetadata& metadata);
+
 // Returns the index `_id_`, followed by the secondary indexes.
 Result<std::vector<query::IndexSpecification>> parse_indexes(
     const routing::CollectionMetadata& metadata);

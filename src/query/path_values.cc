@@ -109,8 +109,31 @@ void add_leaf_values(ValueView value, std::optional<std::string_view> path,
   }
 }
 
-void write_with_value(DocumentView fields, std::string_view path, ValueView value,
-                      document::Builder& output) {
+// Sets a value at a path.
+struct PathWriter {
+  void write_fields(DocumentView fields, std::string_view path);
+
+  void write_parent(std::string_view name, ValueView parent, std::string_view path) {
+    if (parent.is_array() && enters_arrays) {
+      output.begin_array(name);
+      for (const Field& element : parent.as_document()) {
+        if (output.size() <= max_bytes) write_parent("", element.value, path);
+      }
+    } else {
+      output.begin_document(name);
+      write_fields(parent.is_document() ? parent.as_document() : DocumentView(), path);
+    }
+    output.end_nested();
+  }
+
+  ValueView value;
+  bool enters_arrays = false;
+  // The result is incomplete if it is larger.
+  std::size_t max_bytes = SIZE_MAX;
+  document::Builder output;
+};
+
+void PathWriter::write_fields(DocumentView fields, std::string_view path) {
   const auto [name, tail] = document::split_path(path);
   std::string_view following = fields.get_element_bytes();
   auto field = fields.begin();
@@ -122,10 +145,7 @@ void write_with_value(DocumentView fields, std::string_view path, ValueView valu
   output.append_element_bytes(following.substr(0, preceding_size));
   following.remove_prefix(preceding_size + (exists ? field->get_bytes().size() : 0));
   if (tail) {
-    const DocumentView nested =
-        field->value.is_document() ? field->value.as_document() : DocumentView();
-    write_with_value(nested, *tail, value, output.begin_document(name));
-    output.end_nested();
+    write_parent(name, field->value, *tail);
   } else {
     output.append_value(name, value);
   }
@@ -146,9 +166,18 @@ std::vector<ValueView> list_leaf_values(DocumentView document, std::string_view 
 }
 
 std::string replace_path_value(DocumentView document, std::string_view path, ValueView value) {
-  document::Builder output;
-  write_with_value(document, path, value, output);
-  return output.finish();
+  PathWriter writer{value};
+  writer.write_fields(document, path);
+  return writer.output.finish();
+}
+
+Result<std::string> set_path_value(DocumentView document, std::string_view path, ValueView value,
+                                   std::size_t max_bytes) {
+  PathWriter writer{value, /*enters_arrays=*/true, max_bytes};
+  writer.write_fields(document, path);
+  std::string result = writer.output.finish();
+  RETURN_IF_ERROR(check_result_size(result, max_bytes));
+  return result;
 }
 
 Result<PathValues> extract_path_values(DocumentView document,

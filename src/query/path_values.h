@@ -42,6 +42,11 @@ std::vector<ValueView> list_leaf_values(DocumentView document, std::string_view 
 // missing value removes the field.
 std::string replace_path_value(DocumentView document, std::string_view path, ValueView value);
 
+// As replace_path_value, but sets `value` in each element of an array on the way, as $set does.
+// Fails if the result exceeds `max_bytes`.
+Result<std::string> set_path_value(DocumentView document, std::string_view path, ValueView value,
+                                   std::size_t max_bytes);
+
 // The components of each path that follow an array; nullopt for a path that ends at it.
 using PathSuffixes = absl::InlinedVector<std::optional<std::string_view>, 4>;
 

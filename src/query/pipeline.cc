@@ -58,6 +58,7 @@ Result<StagePointer> parse_stage(std::span<const Field> stages, const QueryConte
     return parse_group_stage(stage, context, resources);
   }
   if (name == "$bucketAuto") return parse_bucket_auto_stage(stage.value, context, resources);
+  if (name == "$setWindowFields") return parse_window_stage(stage.value, context, resources);
   if (name == merge_distinct_stage)
     return make_merge_distinct_stage(context.collation, resources.memory_limit_bytes);
   if (name == "$sort" || name == "$sample" || name == partial_sample_stage ||
@@ -90,9 +91,10 @@ void defer_transformations(std::span<const Field> fields, std::span<StagePointer
 }  // namespace
 
 Error make_unknown_stage_error(std::string_view stage_name) {
-  if (stage_name == "$merge") {
+  if (stage_name == "$merge" || stage_name == "$out") {
     return make_error(ErrorCode{40601},
-                      "$merge can only be the last stage of a command's pipeline, without explain");
+                      "{} can only be the last stage of a command's pipeline, without explain",
+                      stage_name);
   }
   return make_error(ErrorCode{40324}, "Unrecognized or unsupported pipeline stage name: '{}'",
                     stage_name);

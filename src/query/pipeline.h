@@ -80,6 +80,11 @@ struct PipelinePlan {
 // caller's to remove first; other unsupported stages are refused by name.
 Result<PipelinePlan> split_pipeline(DocumentView stages, const QueryContext& context = {});
 
+// Returns the plan that runs the valid `stages` and then `plan`, whose projection must be valid in
+// a $project.
+Result<PipelinePlan> prepend_stages(DocumentView stages, const PipelinePlan& plan,
+                                    const QueryContext& context);
+
 // True for an error of split_pipeline that another collation may not give.
 bool depends_on_collation(const Error& error);
 

@@ -118,10 +118,7 @@ PipelinePlan plan_stages(std::span<const Field> stages) {
   return plan;
 }
 
-}  // namespace
-
-Result<PipelinePlan> split_pipeline(DocumentView stages, const QueryContext& context) {
-  RETURN_IF_ERROR(check_stages(stages, context));
+Result<PipelinePlan> plan_valid_stages(DocumentView stages, const QueryContext& context) {
   ASSIGN_OR_RETURN(const std::string expanded, expand_stage_aliases(stages, context.collation));
   ASSIGN_OR_RETURN(const std::vector<Field> fields, get_stage_fields(DocumentView(expanded)));
   const std::string reordered = reorder_stages(fields);
@@ -129,6 +126,49 @@ Result<PipelinePlan> split_pipeline(DocumentView stages, const QueryContext& con
   PipelinePlan plan = plan_stages(ordered);
   plan.reads_collection = !starts_with_documents(stages);
   return plan;
+}
+
+// Appends the stages that divide_stages has divided.
+Status append_undivided_stages(const PipelinePlan& plan, std::vector<Field>& stages) {
+  ASSIGN_OR_RETURN(const auto shard_stages, get_stage_fields(DocumentView(plan.shard_stages)));
+  ASSIGN_OR_RETURN(const auto router_stages, get_stage_fields(DocumentView(plan.router_stages)));
+  for (const Field& stage : shard_stages) {
+    const bool is_group = stage.name == partial_group_stage;
+    if (!is_group && stage.name != partial_sample_stage) {
+      stages.push_back(stage);
+      continue;
+    }
+    stages.push_back({is_group ? "$group" : "$sample", stage.value});
+    break;
+  }
+  for (const Field& stage : router_stages) {
+    if (stage.name != merge_groups_stage && stage.name != merge_samples_stage)
+      stages.push_back(stage);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<PipelinePlan> split_pipeline(DocumentView stages, const QueryContext& context) {
+  RETURN_IF_ERROR(check_stages(stages, context));
+  return plan_valid_stages(stages, context);
+}
+
+Result<PipelinePlan> prepend_stages(DocumentView stages, const PipelinePlan& plan,
+                                    const QueryContext& context) {
+  ASSIGN_OR_RETURN(std::vector<Field> fields, get_stage_fields(stages));
+  const auto append_stage = [&](std::string_view name, std::string_view operand) {
+    if (!DocumentView(operand).empty()) fields.push_back({name, DocumentView(operand).as_value()});
+  };
+  append_stage("$match", plan.filter);
+  if (DocumentView(plan.sort).get("$natural").is_missing()) append_stage("$sort", plan.sort);
+  const Value limit = Value::make_int64(plan.limit.value_or(0));
+  if (plan.limit) fields.push_back({"$limit", limit});
+  append_stage("$project", plan.projection);
+  RETURN_IF_ERROR(check_stages(DocumentView(encode_stages(fields)), context));
+  RETURN_IF_ERROR(append_undivided_stages(plan, fields));
+  return plan_valid_stages(DocumentView(encode_stages(fields)), context);
 }
 
 bool depends_on_collation(const Error& error) {

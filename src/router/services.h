@@ -86,6 +86,8 @@ struct Services {
   ContendedKeys contended_keys;
   // Of destroyed ConflictTickets.
   TaskGroup lease_releases{runtime, WorkClass::point};
+  // Drops the temporary collections of commands that have failed.
+  TaskGroup cleanup_tasks{runtime, WorkClass::bulk};
   SnapshotReleaser snapshot_releaser{runtime, rpc_client};
   CursorRegistry cursors;
   auth::UserCache users;

@@ -86,6 +86,24 @@ test('a group spills, and keeps the order of its input', async () => {
   );
 });
 
+test('windows slide over a partition of many times the memory limit', async () => {
+  const output = {
+    count: { $count: {} },
+    recent: { $sum: '$rank', window: { documents: [-2999, 0] } },
+  };
+  const results = await scans
+    .aggregate([{ $setWindowFields: { sortBy: { rank: 1 }, output } }])
+    .map(({ count, recent }) => [count, recent])
+    .toArray();
+  const sumUpTo = (rank) => (rank < 0 ? 0 : (rank * (rank + 1)) / 2);
+  assert.deepEqual(
+    results,
+    makeList(scanCount, (rank) => [scanCount, sumUpTo(rank) - sumUpTo(rank - 3000)]),
+  );
+  const $setWindowFields = { output: { greatest: { $max: '$text' } } };
+  await assert.rejects(scans.aggregate([{ $setWindowFields }]).next(), /one partition/);
+});
+
 test('open cursors share the quota, and a closed one releases its part', async () => {
   const openSort = () => scans.find().sort({ rank: 1 }).batchSize(1);
   const cursors = makeList(3, openSort);

@@ -71,6 +71,13 @@ export class CollatedCommands {
     if (list) fields[list] = fields[list].map(this.#addCollation, this);
     const hasOption = !list && command.name !== 'insert';
     const mergesStrings = command.mergesNumbers || command.hasTies;
-    return { ...command, mergesStrings, fields: hasOption ? this.#addCollation(fields) : fields };
+    // `_id_` then has entries, so it is one of the indexes whose errors can come in any order.
+    const isIndexBuild = command.isIndexBuild || this.isDefault;
+    return {
+      ...command,
+      isIndexBuild,
+      mergesStrings,
+      fields: hasOption ? this.#addCollation(fields) : fields,
+    };
   }
 }

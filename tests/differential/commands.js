@@ -10,6 +10,7 @@ import {
   generateTotalSort,
 } from './filters.js';
 import { generatePlannedFind, generateReport } from './reports.js';
+import { generateWindows } from './windows.js';
 import { generateOperatorUpdate, generatePipelineUpdate } from './updates.js';
 import {
   fieldNames,
@@ -33,6 +34,7 @@ import {
  * @property {boolean} [isUnordered] The order of the results is unspecified.
  * @property {boolean} [mergesNumbers] A result can stand for any of several equal numbers.
  * @property {boolean} [mergesStrings] The same for strings that differ only in their case.
+ * @property {boolean} [roundsNumbers] MongoDB's sliding windows subtract, which leaves errors.
  * @property {boolean} [hasTies] The results can be any of those with equal sort keys.
  * @property {boolean} [sortsFields] The order of fields is ignored. In MongoDB, a field that one
  *   stage removes and a later stage sets returns to its old position.
@@ -272,6 +274,21 @@ export function generateInsert(random, maxCount = 4) {
 }
 
 /**
+ * Returns the stages of a view. They keep `_id` and `k`, and their results are in no order.
+ * @param {Random} random
+ */
+export function generateViewStages(random) {
+  const field = random.choose(fieldNames);
+  return random.repeat(0, 2, () =>
+    random.callOne(
+      () => ({ $match: generateFieldFilter(random) }),
+      () => ({ $set: { [field]: `$${random.choose(fieldNames)}` } }),
+      () => ({ $unset: field }),
+    ),
+  );
+}
+
+/**
  * @param {Random} random
  * @param {string[]} uniquePrefix The fields with which a unique index must start.
  * @returns {TestCommand}
@@ -315,7 +332,7 @@ const generators = [
     (/** @type {Random} */ random) => generateInsert(random),
     generateDelete,
   ],
-  ...[generatePlannedFind, generateReport, generateReport],
+  ...[generatePlannedFind, generateReport, generateReport, generateWindows],
 ];
 
 /**

@@ -7,7 +7,7 @@ const comparedFields = ['n', 'nModified', 'upserted', 'lastErrorObject', 'value'
 
 /**
  * @param {Decoded} value
- * @param {{mergesNumbers?: boolean, mergesStrings?: boolean, sortsFields?: boolean}} [options]
+ * @param {{mergesNumbers?: boolean, mergesStrings?: boolean, roundsNumbers?: boolean, sortsFields?: boolean}} [options]
  * @returns {string}
  */
 export function formatValue(value, options = {}) {
@@ -20,6 +20,7 @@ export function formatValue(value, options = {}) {
   if (options.mergesStrings && value.startsWith('string:'))
     return value.toLowerCase().replaceAll('\\u0000', '');
   const number = options.mergesNumbers && /^(?:int|long|double|decimal):(.*)/.exec(value);
+  if (number && options.roundsNumbers) return `number:${Number(Number(number[1]).toFixed(5)) + 0}`;
   return number ? `number:${(Number(number[1]) + 0).toPrecision(14)}` : value;
 }
 
@@ -41,17 +42,25 @@ export function hasUpserted(reply) {
  * Returns the results and the error codes of a reply; messages are not compared.
  * @param {Map<string, Decoded>} reply
  * @param {Tolerances} tolerances
+ * @returns {string}
  */
 function describeReply(reply, tolerances) {
   if (tolerances.isMultiWrite && hasError(reply)) return 'error';
   if (tolerances.isIndexBuild && reply.get('code') === 'int:171') return 'error int:11000';
   if (reply.has('code')) return `error ${reply.get('code')}`;
   const options = { sortsFields: hasUpserted(reply), ...tolerances };
+  if (tolerances.isUnordered && reply.has('values'))
+    return reply
+      .get('values')
+      .map((/** @type {Decoded} */ value) => formatValue(value, options))
+      .sort()
+      .join('\n');
   const lines = comparedFields
     .filter((name) => reply.has(name))
     .map((name) => `${name}: ${formatValue(reply.get(name), options)}`);
   for (const error of reply.get('writeErrors') ?? []) {
-    lines.push(`error ${error.get('code')} at ${error.get('index')}`);
+    const isMerged = tolerances.isIndexBuild && error.get('code') === 'int:171';
+    lines.push(`error ${isMerged ? 'int:11000' : error.get('code')} at ${error.get('index')}`);
   }
   /** @type {Decoded[]} */
   const documents = reply.get('documents') ?? [];

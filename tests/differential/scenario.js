@@ -2,7 +2,7 @@
 import { BSON } from 'mongodb';
 import { createShardedCollection } from '../harness/sharding.js';
 import { CollatedCommands } from './collations.js';
-import { generateCommand, generateIndex, generateInsert } from './commands.js';
+import { generateCommand, generateIndex, generateInsert, generateViewStages } from './commands.js';
 import { describeDifference, formatValue, hasError, hasUpserted } from './comparison.js';
 import { Connection, decodeValue } from './connection.js';
 import { avoidPlannerFailure, recognizeDifference } from './documented_differences.js';
@@ -39,6 +39,13 @@ function makeReferenceRequest(request) {
   };
 }
 
+/** @param {TestCommand} command */
+function isViewQuery({ name, fields }) {
+  // A view takes only the projections of $project.
+  const hasFindOperator = /\$slice|\$elemMatch|\.\$"/.test(JSON.stringify(fields.projection ?? {}));
+  return ['find', 'count', 'distinct', 'aggregate'].includes(name) && !hasFindOperator;
+}
+
 export class Scenario {
   /** @type {string[]} */
   differences = [];
@@ -66,6 +73,7 @@ export class Scenario {
     const random = new Random(this.seed);
     const { key, middles } = layouts[this.seed % layouts.length];
     const collated = this.seed % 3 === 0 ? new CollatedCommands(random, key) : null;
+    const hasView = !collated && this.seed % 4 === 1;
     const collation = { locale: 'simple' };
     try {
       if (collated?.isDefault)
@@ -90,6 +98,14 @@ export class Scenario {
         if (step % 100 === 0) command = generateInsert(random, 30);
         if (step % 50 === 2 && this.seed % 2 === 0)
           command = generateIndex(random, Object.keys(key ?? {}));
+        if (hasView && step % 100 === 1) command = this.#defineView(random, step === 1);
+        else if (hasView && isViewQuery(command) && random.drawChance(60))
+          command = {
+            ...command,
+            fields: { [command.name]: this.viewName, ...command.fields },
+            sortsFields: true,
+            isUnordered: command.isUnordered || command.name === 'distinct',
+          };
         await this.checkCommand(step, collated?.convertCommand(command) ?? command);
       }
       await Promise.all(
@@ -98,6 +114,23 @@ export class Scenario {
     } finally {
       await this.close();
     }
+  }
+
+  get viewName() {
+    return `${this.name}_view`;
+  }
+
+  /**
+   * @param {Random} random
+   * @param {boolean} isNew
+   * @returns {TestCommand}
+   */
+  #defineView(random, isNew) {
+    const name = isNew ? 'create' : 'collMod';
+    return {
+      name,
+      fields: { [name]: this.viewName, viewOn: this.name, pipeline: generateViewStages(random) },
+    };
   }
 
   async close() {

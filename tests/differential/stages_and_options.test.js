@@ -44,7 +44,9 @@ async function compareCommands(commands) {
     }
     const difference = describeDifference(replies[0], replies[1], { sortsFields: true });
     if (difference)
-      differences.push(`${inspect(command, { depth: 9, breakLength: Infinity })}\n${difference}`);
+      differences.push(
+        `${inspect(command, { depth: 9, breakLength: Infinity, compact: true })}\n${difference}`,
+      );
   }
   assert.equal(differences.join('\n'), '');
 }
@@ -242,6 +244,163 @@ test('each option of a collation orders strings, and is checked, as in MongoDB',
       { find: 'words', sort: { word: 1, _id: 1 }, collation },
       { count: 'words', query: { word: { $lt: 'ab' } }, collation },
     ]),
+  ]);
+});
+
+test('$out replaces a collection, or fails and leaves it, as in MongoDB', async () => {
+  const out = (/** @type {unknown} */ $out, /** @type {object[]} */ ...stages) => ({
+    aggregate: 'lanes',
+    pipeline: [...stages, { $out }],
+    cursor: {},
+  });
+  const invalid = { $set: { kg: -1 } };
+  await compareCommands([
+    { insert: 'lanes', documents: [1, 2, 3].map((kg) => ({ _id: kg, kg })) },
+    { create: 'copy', validator: { kg: { $gt: 0 } } },
+    { createIndexes: 'copy', indexes: [{ key: { kg: 1 }, name: 'kg', unique: true }] },
+    ...[
+      out('copy'),
+      out({ db: 'options', coll: 'copy' }, { $match: { kg: 2 } }, { $set: { _id: null } }),
+      out('copy', { $set: { kg: 1 } }),
+      out('copy', { $set: { _id: 1 } }),
+      out('copy', invalid),
+      out('copy', { $set: { kg: { $divide: [1, { $subtract: ['$kg', 3] }] } } }),
+      { ...out('copy', { $match: { kg: 1 } }, invalid), bypassDocumentValidation: true },
+      out('copy', { $match: { kg: 0 } }),
+    ].flatMap((command) => [
+      command,
+      { find: 'copy', sort: { _id: 1 } },
+      { listIndexes: 'copy' },
+      { listCollections: 1, filter: { name: 'copy' } },
+    ]),
+    out('lanes', { $set: { seen: true } }),
+    out('absent_copy'),
+    ...['lanes', 'absent_copy'].map((find) => ({ find, sort: { _id: 1 } })),
+    ...[1, '', { coll: 'a' }, { db: 'a', coll: 1 }].map((operand) => out(operand)),
+    out('copy', { $out: 'copy' }),
+  ]);
+});
+
+test('a view is defined, read and refused as in MongoDB', async () => {
+  const heavy = { viewOn: 'crates', pipeline: [{ $match: { kg: { $gt: 1 } } }] };
+  const aggregate = (/** @type {string} */ name, /** @type {object[]} */ ...pipeline) => ({
+    aggregate: name,
+    pipeline,
+    cursor: {},
+  });
+  const collation = { locale: 'en', strength: 2 };
+  const join = { from: 'heavy', localField: 'kg', foreignField: 'kg', as: 'matches' };
+  await compareCommands([
+    { insert: 'crates', documents: [1, 2, 3].map((kg) => ({ _id: kg, kg, city: 'Oslo' })) },
+    { create: 'heavy', ...heavy },
+    { create: 'heavy', ...heavy },
+    { create: 'heavy', viewOn: 'crates' },
+    { create: 'heavy' },
+    { create: 'crates', viewOn: 'none' },
+    {
+      create: 'totals_view',
+      viewOn: 'heavy',
+      pipeline: [{ $group: { _id: '$city', kg: { $sum: '$kg' } } }],
+    },
+    { create: 'collated', viewOn: 'crates', collation },
+    { create: 'of_absent', viewOn: 'none' },
+    { listCollections: 1, filter: { name: 'heavy' } },
+    { find: 'totals_view' },
+    { find: 'of_absent' },
+    { find: 'heavy', sort: { kg: -1 }, skip: 1, limit: 1, projection: { kg: 1 } },
+    { count: 'heavy' },
+    { count: 'collated', query: { city: 'OSLO' }, limit: 2 },
+    { count: 'collated', collation: { locale: 'simple' } },
+    { count: 'heavy', collation },
+    aggregate('heavy', { $sample: { size: 5 } }, { $count: 'n' }),
+    aggregate('crates', { $sort: { _id: 1 } }, { $lookup: join }),
+    aggregate('crates', { $unionWith: 'heavy' }, { $count: 'n' }),
+    aggregate('crates', { $lookup: { ...join, from: 'collated' } }),
+    aggregate('crates', { $out: 'heavy' }),
+    { findAndModify: 'heavy', remove: true },
+    { createIndexes: 'heavy', indexes: [{ key: { kg: 1 }, name: 'kg' }] },
+    { listIndexes: 'heavy' },
+    { collMod: 'heavy', viewOn: 'totals_view', pipeline: [] },
+    { collMod: 'heavy', validator: { kg: 1 } },
+    { collMod: 'crates', ...heavy },
+    { collMod: 'heavy', viewOn: 'crates', pipeline: [{ $match: { kg: 3 } }] },
+    { find: 'totals_view' },
+    ...[
+      { viewOn: 'malformed' },
+      { viewOn: '' },
+      { viewOn: 1 },
+      { pipeline: [] },
+      { viewOn: 'collated' },
+      { viewOn: 'crates', pipeline: [{ $unknown: 1 }] },
+      { viewOn: 'crates', pipeline: [{ $out: 'a' }] },
+    ].map((options) => ({ create: 'malformed', ...options })),
+    { drop: 'heavy' },
+    { find: 'totals_view' },
+    { count: 'crates' },
+  ]);
+});
+
+test('a malformed window function gets the same error code', async () => {
+  const windows = [
+    ...[
+      1,
+      {},
+      { documents: [1, 0] },
+      { documents: [0.5, 1] },
+      { documents: [0] },
+      { documents: ['a', 1] },
+    ],
+    ...[
+      { documents: [-1, 0] },
+      { range: [-1, 0] },
+      { range: [0, 1], documents: [0, 1] },
+      { unit: 'day' },
+    ],
+    ...[{ range: [0, 1], unit: 'day' }, { range: [0, 1], unit: 'x' }, { documents: ['$kg', 1] }],
+  ];
+  const calls = [
+    ...windows.map((window) => ({ $sum: '$kg', window })),
+    ...[
+      1,
+      {},
+      { $unknown: 1 },
+      { $sum: 1, $avg: 1 },
+      { $mergeObjects: '$kg' },
+      { $rank: {} },
+      { $rank: 1 },
+    ],
+    ...[{}, { output: 1, by: 0.5 }, { output: 1, by: 1, default: '$kg' }, { output: 1, by: 1 }].map(
+      ($shift) => ({ $shift }),
+    ),
+    ...[{ N: 0 }, { alpha: 1 }, { N: 2, alpha: 0.5 }, {}].map((weight) => ({
+      $expMovingAvg: { input: 1, ...weight },
+    })),
+    ...['$derivative', '$integral'].flatMap((name) =>
+      [{}, { unit: 'day' }, { unit: 'year' }].map((unit) => ({
+        [name]: { input: '$kg', ...unit },
+        window: { documents: [-1, 0] },
+      })),
+    ),
+    { $linearFill: 'text' },
+    { $linearFill: '$kg' },
+  ];
+  const stages = [
+    ...calls.flatMap((call) =>
+      [undefined, { kg: 1 }, { kg: -1 }, { kg: 1, _id: 1 }, { city: 1 }].map((sortBy) => ({
+        sortBy,
+        output: { x: call },
+      })),
+    ),
+    ...[1, {}, { output: 1 }, { output: {}, unknown: 1 }, { output: {}, partitionBy: ['$kg'] }],
+    { output: { x: { $sum: 1 }, 'x.y': { $sum: 1 } } },
+  ];
+  await compareCommands([
+    { insert: 'series', documents: [1, 2].map((kg) => ({ _id: kg, kg, city: `city ${kg}` })) },
+    ...stages.map(($setWindowFields) => ({
+      aggregate: 'series',
+      pipeline: [{ $setWindowFields }, { $count: 'n' }],
+      cursor: {},
+    })),
   ]);
 });
 

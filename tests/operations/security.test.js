@@ -201,11 +201,18 @@ test('statistics do not give access to documents, and a writer cannot evade a va
       .collection('parcels')
       .aggregate([{ $merge: { into } }], options)
       .toArray();
-  await assert.rejects(merge(await connectWith('read'), 'copies'), refusal);
+  const reader = await connectWith('read');
+  await assert.rejects(merge(reader, 'copies'), refusal);
   await assert.rejects(merge(writer, { db: 'billing', coll: 'invoices' }), refusal);
   await assert.rejects(merge(writer, 'checked', { bypassDocumentValidation: true }), refusal);
   await assert.rejects(readStatistics({ $merge: 'copies' }), refusal);
   await merge(writer, 'copies');
+  const out = (database, $out, options) =>
+    database.collection('parcels').aggregate([{ $out }], options).toArray();
+  await assert.rejects(out(reader, 'copies'), refusal);
+  await assert.rejects(out(writer, { db: 'billing', coll: 'invoices' }), refusal);
+  await assert.rejects(out(writer, 'checked', { bypassDocumentValidation: true }), refusal);
+  await out(writer, 'copies');
   assert.equal((await root.db('tracking').command(bypass)).n, 1);
   await administrator.command({ collMod: 'checked', validationLevel: 'off' });
 });

@@ -7,11 +7,9 @@ const unsupportedFeatures = Object.entries({
   showExpandedEvents: /"showExpandedEvents":true/,
   mapReduce: /"mapReduce"/,
   'client bulkWrite': /"clientBulkWrite"/,
-  $out: /"\$out"/,
   $listLocalSessions: /"\$listLocalSessions"/,
   'search indexes': /SearchIndex/,
-  'views, clustered and time series collections':
-    /"createCollection".*"viewOn"|"clusteredIndex"|"timeseries"/,
+  'clustered and time series collections': /"clusteredIndex"|"timeseries"/,
 });
 
 /**

@@ -177,6 +177,7 @@ Plan plan_creation(const Catalog& catalog, const std::string& name, HybridTime n
   CollectionMetadata metadata;
   metadata.set_name(name);
   metadata.set_collation(std::string(collation));
+  metadata.set_is_view(query::are_view_options(requested));
   if (!requested.empty()) metadata.set_options(std::string(options));
   metadata.set_shard_key(std::string(ShardKeyPattern().get_document().bytes()));
   return start_incarnation(catalog, std::move(metadata), {}, now);
@@ -199,6 +200,7 @@ Plan plan_sharding(const Catalog& catalog, const messages::ShardCollectionReques
   }
   RETURN_IF_ERROR(require_active(*collection));
   CatalogChange change;
+  RETURN_IF_ERROR(messages::refuse_view(record.metadata()));
   if (record.metadata().is_sharded()) {
     if (collection->parse_shard_key() == pattern &&
         messages::enforces_unique_shard_key(record.metadata()) == request.is_unique()) {

@@ -7,6 +7,25 @@
 #include "routing/routing_delta.h"
 
 namespace waybill::config {
+namespace {
+
+Status check_expected_target(const Collection* target,
+                             const messages::RenameCollectionRequest& request) {
+  const routing::CollectionMetadata& actual = target != nullptr
+                                                  ? target->record.metadata()
+                                                  : routing::CollectionMetadata::default_instance();
+  if (actual.incarnation() == request.expected_target().incarnation() &&
+      actual.key_version() == request.expected_target().key_version() &&
+      actual.index_version() == request.expected_index_version()) {
+    return {};
+  }
+  return make_error(
+      ErrorCode{125},
+      "{} was replaced or sharded, or its indexes or options changed, during the command",
+      request.target());
+}
+
+}  // namespace
 
 Plan plan_rename(const Catalog& catalog, const messages::RenameCollectionRequest& request) {
   RETURN_IF_ERROR(validate_collection_name(request.target()));
@@ -21,8 +40,12 @@ Plan plan_rename(const Catalog& catalog, const messages::RenameCollectionRequest
   RETURN_IF_ERROR(check_map_size(*source, source->ranges.get_byte_count()));
   RETURN_IF_ERROR(require_no_rename_to(catalog, request.target()));
   RETURN_IF_ERROR(check_database_case(catalog, messages::get_database_part(request.target())));
+  RETURN_IF_ERROR(messages::refuse_view(source->record.metadata()));
+  if (request.has_expected_target()) RETURN_IF_ERROR(check_expected_target(target, request));
   if (target != nullptr) {
     RETURN_IF_ERROR(require_active(*target));
+    if (target->record.metadata().is_view())
+      return make_error(ErrorCode::namespace_exists, "the target {} is a view", request.target());
     if (!request.drops_target()) {
       return make_error(ErrorCode::namespace_exists, "target namespace {} exists; pass dropTarget",
                         request.target());

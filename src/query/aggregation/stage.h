@@ -83,6 +83,9 @@ Result<StagePointer> parse_streaming_stage(const Field& stage, const QueryContex
 Result<StagePointer> parse_group_stage(const Field& stage, const QueryContext& context,
                                        const StageResources& resources);
 
+Result<StagePointer> parse_window_stage(ValueView operand, const QueryContext& context,
+                                        const StageResources& resources);
+
 StagePointer make_merge_distinct_stage(Collation collation, std::size_t memory_limit_bytes);
 
 // $sort, $sample and its halves. A $sort keeps only its first `needed_count` documents, if given.

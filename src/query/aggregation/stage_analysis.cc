@@ -73,7 +73,8 @@ bool add_read_fields(const Field& stage, FieldSet& fields) {
     for (const Field& condition : specification) fields.add_condition(condition);
   } else if (name == "$sort") {
     add_field_names(specification, fields);
-  } else if (name == "$addFields" || name == "$set" || name == "$unwind") {
+  } else if (name == "$addFields" || name == "$set" || name == "$unwind" ||
+             name == "$setWindowFields") {
     fields.add_expression(operand);
   } else if (name == "$lookup") {
     fields.add_expression(specification.get("let"));

@@ -330,10 +330,23 @@ class UpdateExecutor {
     return first_failure;
   }
 
+  // MongoDB applies the children in the order of their names, so an index with a leading zero pads
+  // the array with nulls before lower indexes are updated. Returns the greatest such index.
+  std::pair<std::uint32_t, const UpdateNode*> find_early_padding(const ElementUpdates& updates) {
+    for (auto update = updates.rbegin(); update != updates.rend(); ++update) {
+      const auto& [index, child] = *update;
+      if (!index || child->name.front() != '0' || *index == 0) continue;
+      const Result<bool> creates_value = check_absent_field(*child, true);
+      if (creates_value.ok() && *creates_value) return {*index, child};
+    }
+    return {};
+  }
+
   Status write_indexed_elements(const UpdateNode& node, DocumentView array) {
     auto element = array.begin();
     std::uint32_t size = 0;
     ASSIGN_OR_RETURN(const ElementUpdates updates, list_element_updates(node));
+    const auto [padded_size, padding_child] = find_early_padding(updates);
     for (const auto& [index, child_node] : updates) {
       const UpdateNode& child = *child_node;
       for (; index && size < *index && element != array.end(); ++element, ++size) {
@@ -346,6 +359,9 @@ class UpdateExecutor {
         continue;
       }
       ASSIGN_OR_RETURN(const bool creates_value, check_absent_field(child, index.has_value()));
+      const bool is_padded =
+          index && *index < padded_size && padding_child < &child && !child.is_leaf();
+      if (is_padded && creates_value) return write_value(child, document::null_value, true);
       if (!index || !creates_value) continue;
       if (*index - size > max_padding_count) {
         return make_error(ErrorCode::cannot_backfill_array, "can't backfill more than {} elements",

@@ -121,6 +121,7 @@ class FilterValidator final : public Validator {
 }  // namespace
 
 std::string apply_options_change(DocumentView options, DocumentView change) {
+  if (are_view_options(change)) return std::string(change.bytes());
   const ValueView new_validator = change.get("validator");
   const ValueView validator = new_validator.is_missing() ? options.get("validator") : new_validator;
   document::Builder result;
@@ -134,6 +135,8 @@ std::string apply_options_change(DocumentView options, DocumentView change) {
 }
 
 bool are_options_equivalent(DocumentView left, DocumentView right) {
+  if (are_view_options(left) || are_view_options(right))
+    return document::are_values_equal(left.as_value(), right.as_value());
   return get_level(left) == get_level(right) && get_action(left) == get_action(right) &&
          document::are_values_equal(left.get("validator").as_document().as_value(),
                                     right.get("validator").as_document().as_value());

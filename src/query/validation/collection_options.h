@@ -1,7 +1,8 @@
 #pragma once
 
 // The options of a collection, which the catalog stores as the BSON that listCollections returns:
-// validator, validationLevel and validationAction, each if it was given.
+// validator, validationLevel and validationAction, each if it was given. A view has viewOn and
+// pipeline instead.
 
 #include <memory>
 #include <string>
@@ -15,6 +16,8 @@ namespace waybill::query {
 inline constexpr std::size_t max_collection_options_bytes = 256 * kibibyte;
 
 inline constexpr ErrorCode document_validation_failure{121};
+
+inline bool are_view_options(DocumentView options) { return !options.get("viewOn").is_missing(); }
 
 // Returns `options` with the fields of `change`, as collMod sets them.
 std::string apply_options_change(DocumentView options, DocumentView change);

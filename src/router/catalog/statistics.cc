@@ -63,6 +63,8 @@ Task<Result<Documents>> run_index_statistics_stage(Context& context, ValueView o
   CO_RETURN_IF_ERROR(co_await require_finalized_upgrade(context, "$indexStats"));
   const std::string& name = context.request.collection_name;
   CO_ASSIGN_OR_RETURN(const auto catalog, co_await list_collections(context, "", name));
+  for (const messages::CollectionSummary& summary : catalog.collections())
+    CO_RETURN_IF_ERROR(messages::refuse_view(summary.metadata()));
   if (catalog.collections().empty()) co_return Documents();
   CO_ASSIGN_OR_RETURN(const auto indexes,
                       messages::parse_indexes(catalog.collections(0).metadata()));
@@ -104,6 +106,8 @@ Task<Result<Documents>> run_collection_statistics_stage(Context& context, Docume
   CO_RETURN_IF_ERROR(storage_arguments.finish());
   CO_RETURN_IF_ERROR(arguments.finish());
   CO_ASSIGN_OR_RETURN(const auto catalog, co_await list_collections(context, "", name));
+  for (const messages::CollectionSummary& summary : catalog.collections())
+    CO_RETURN_IF_ERROR(messages::refuse_view(summary.metadata()));
   if (catalog.collections().empty()) co_return make_namespace_not_found_error(name);
   CO_ASSIGN_OR_RETURN(const ShardSizes sizes,
                       co_await measure_collection(context, name, !storage_options.is_missing()));

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "messages/collection_metadata.h"
+#include "router/catalog/views.h"
 #include "router/changes/change_event.h"
 #include "router/changes/change_feed.h"
 #include "router/changes/change_stream_options.h"
@@ -315,6 +316,7 @@ Task<Result<std::unique_ptr<DocumentSource>>> open_change_stream(Context& contex
                       read_change_stream_options(context, options, has_collection));
   CO_ASSIGN_OR_RETURN(QueryPlan plan, co_await plan_aggregate(context, stages));
   CO_RETURN_IF_ERROR(check_change_stream_stages(stages));
+  if (has_collection) CO_RETURN_IF_ERROR(co_await refuse_current_view(context));
   auto stream =
       std::make_unique<ChangeStream>(std::move(stream_options), std::move(plan), !stages.empty());
   CO_RETURN_IF_ERROR(co_await stream->open(context));

@@ -8,6 +8,7 @@
 #include "router/catalog/catalog_documents.h"
 #include "router/catalog/collection_options.h"
 #include "router/catalog/statistics.h"
+#include "router/catalog/views.h"
 #include "router/commands/handlers.h"
 #include "router/dispatch/config_calls.h"
 #include "router/evaluation.h"
@@ -26,14 +27,14 @@ std::string describe_collection(const Services& services,
                                 const routing::CollectionMetadata& metadata, bool is_name_only) {
   document::Builder builder;
   builder.append_string("name", messages::get_collection_part(metadata.name()))
-      .append_string("type", "collection");
+      .append_string("type", metadata.is_view() ? "view" : "collection");
   if (is_name_only) return builder.finish();
   const DocumentView collation(metadata.collation());
   builder.begin_document("options").append_fields(DocumentView(metadata.options()));
   if (!collation.empty()) builder.append_document("collation", collation);
-  return builder.end_nested()
-      .begin_document("info")
-      .append_boolean("readOnly", false)
+  builder.end_nested().begin_document("info").append_boolean("readOnly", metadata.is_view());
+  if (metadata.is_view()) return builder.end_nested().finish();
+  return builder
       .append_binary("uuid", make_collection_uuid(services, metadata.incarnation()),
                      document::uuid_binary_subtype)
       .end_nested()
@@ -81,24 +82,44 @@ std::string describe_database(const Services& services, std::string_view name,
   return builder.end_nested().finish();
 }
 
+Task<Status> create_view(Context& context, DocumentView arguments, document::Collation collation) {
+  if (context.transaction)
+    co_return make_error(ErrorCode::not_supported_in_transaction,
+                         "a transaction cannot create a view");
+  const std::string options = document::Builder()
+                                  .append_value("viewOn", arguments.get("viewOn"))
+                                  .append_array("pipeline", arguments.get("pipeline").as_document())
+                                  .finish();
+  CO_RETURN_IF_ERROR(co_await check_view_options(context, DocumentView(options), collation));
+  CO_RETURN_IF_ERROR(
+      co_await create_collection(context, context.request.collection_name, options, collation));
+  co_return Status();
+}
+
 }  // namespace
 
 Task<Status> run_create(Context& context) {
   Arguments& arguments = context.request.arguments;
   CO_RETURN_IF_ERROR(check_collection_is_writable(context.request.collection_name));
-  arguments.refuse_fields({"capped", "size", "max", "viewOn", "pipeline", "timeseries",
-                           "clusteredIndex", "expireAfterSeconds", "changeStreamPreAndPostImages",
-                           "encryptedFields", "storageEngine", "indexOptionDefaults"});
+  arguments.refuse_fields({"capped", "size", "max", "timeseries", "clusteredIndex",
+                           "expireAfterSeconds", "changeStreamPreAndPostImages", "encryptedFields",
+                           "storageEngine", "indexOptionDefaults"});
   const document::Collation collation = arguments.get_collation().value_or(document::Collation());
   if (arguments.get_value("collation").is_identical(DocumentView().as_value()))
     arguments.record_error(make_error(ErrorCode{40414}, "create.collation.locale is required"));
   arguments.get_boolean_or_number("capped");
   std::string options = read_collection_options(arguments);
+  const std::string view_options = read_view_options(arguments);
   // MongoDB ignores it too.
   arguments.ignore_fields({"flags"});
   const DocumentView id_index = arguments.get_document("idIndex");
   const bool has_id_index = arguments.get_boolean_or_number("autoIndexId", true);
   CO_RETURN_IF_ERROR(arguments.finish());
+  if (!DocumentView(view_options).empty()) {
+    if (DocumentView(options).empty() && id_index.empty())
+      co_return co_await create_view(context, DocumentView(view_options), collation);
+    co_return make_error(ErrorCode::invalid_options, "a view has neither indexes nor a validator");
+  }
   if (!has_id_index) {
     co_return make_error(ErrorCode{50001}, "autoIndexId:false is not allowed: {} is replicated",
                          context.request.collection_name);
@@ -249,6 +270,7 @@ Task<Status> run_collection_statistics(Context& context) {
   const bool exists = !catalog.collections().empty();
   const routing::CollectionMetadata* metadata =
       exists ? &catalog.collections(0).metadata() : nullptr;
+  if (exists) CO_RETURN_IF_ERROR(messages::refuse_view(*metadata));
   document::Builder& reply = context.reply;
   reply.append_string("ns", name).append_boolean("sharded", exists && metadata->is_sharded());
   append_storage_statistics(reply, sum_sizes(sizes), metadata, scale);
@@ -294,11 +316,17 @@ Task<Status> run_database_statistics(Context& context) {
   CO_ASSIGN_OR_RETURN(auto databases, co_await measure_databases(context, catalog, false));
   const DataSize size = sum_sizes(databases[std::string(database)]);
   std::int64_t index_count = 0;
-  for (const auto& collection : catalog.collections())
-    index_count += count_indexes(collection.metadata());
+  std::int64_t view_count = 0;
+  for (const auto& collection : catalog.collections()) {
+    if (collection.metadata().is_view()) {
+      ++view_count;
+    } else {
+      index_count += count_indexes(collection.metadata());
+    }
+  }
   context.reply.append_string("db", database)
-      .append_integer("collections", catalog.collections_size())
-      .append_integer("views", 0)
+      .append_integer("collections", catalog.collections_size() - view_count)
+      .append_integer("views", view_count)
       .append_integer("objects", size.count)
       .append_integer("avgObjSize", size.get_average_bytes())
       .append_integer("dataSize", size.bytes / scale)

@@ -1,12 +1,14 @@
 #include "router/commands/index_lookup.h"
 
+#include "messages/collection_metadata.h"
 #include "router/catalog/catalog_documents.h"
 #include "router/dispatch/config_calls.h"
 
 namespace waybill::router {
 
 Task<Result<messages::CollectionSummary>> read_summary(Context& context,
-                                                       bool waits_for_index_change) {
+                                                       bool waits_for_index_change,
+                                                       bool allows_view) {
   messages::ListCollectionsRequest request;
   request.set_name(context.request.collection_name);
   request.set_waits_for_index_change(waits_for_index_change);
@@ -14,6 +16,7 @@ Task<Result<messages::CollectionSummary>> read_summary(Context& context,
       auto catalog,
       co_await call_config(context, messages::config_methods::list_collections, request));
   if (catalog.collections().empty()) co_return make_namespace_not_found_error(request.name());
+  if (!allows_view) CO_RETURN_IF_ERROR(messages::refuse_view(catalog.collections(0).metadata()));
   co_return std::move(*catalog.mutable_collections(0));
 }
 

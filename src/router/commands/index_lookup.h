@@ -13,7 +13,8 @@ namespace waybill::router {
 // A command that may answer from the list alone passes `waits_for_index_change`, so that it
 // confirms no change that some owner lacks. Fails with namespace_not_found.
 Task<Result<messages::CollectionSummary>> read_summary(Context& context,
-                                                       bool waits_for_index_change);
+                                                       bool waits_for_index_change,
+                                                       bool allows_view = false);
 
 struct IndexCreation {
   std::int64_t previous_count = 0;

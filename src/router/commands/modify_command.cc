@@ -5,6 +5,7 @@
 #include "messages/collection_metadata.h"
 #include "router/auth/auth.h"
 #include "router/catalog/collection_options.h"
+#include "router/catalog/views.h"
 #include "router/commands/handlers.h"
 #include "router/commands/index_lookup.h"
 #include "router/dispatch/config_calls.h"
@@ -93,26 +94,61 @@ void append_index_change(document::Builder& reply, const query::IndexSpecificati
   }
 }
 
+Task<Status> modify_view(Context& context, DocumentView change) {
+  while (true) {
+    CO_ASSIGN_OR_RETURN(
+        const auto summary,
+        co_await read_summary(context, /*waits_for_index_change=*/true, /*allows_view=*/true));
+    const routing::CollectionMetadata& metadata = summary.metadata();
+    if (!metadata.is_view())
+      co_return make_error(ErrorCode::invalid_options,
+                           "viewOn and pipeline need a view, which {} is not", metadata.name());
+    document::Builder options;
+    for (const auto& [name, value] : DocumentView(metadata.options()))
+      options.append_value(name, change.get(name).is_missing() ? value : change.get(name));
+    messages::ModifyCollectionRequest request;
+    *request.mutable_collection() = messages::make_reference(metadata);
+    request.set_options_change(options.finish());
+    CO_ASSIGN_OR_RETURN(const auto collation,
+                        document::Collation::parse(DocumentView(metadata.collation())));
+    CO_RETURN_IF_ERROR(
+        co_await check_view_options(context, DocumentView(request.options_change()), collation));
+    const auto reply =
+        co_await call_config(context, messages::config_methods::modify_collection, request);
+    if (reply.ok()) co_return Status();
+    if (reply.error().code != ErrorCode::stale_routing) co_return reply.error();
+  }
+}
+
 }  // namespace
 
 Task<Status> run_modify_collection(Context& context) {
   Arguments& arguments = context.request.arguments;
-  arguments.refuse_fields({"viewOn", "pipeline", "expireAfterSeconds", "timeseries", "cappedSize",
-                           "cappedMax", "changeStreamPreAndPostImages", "dryRun"});
+  arguments.refuse_fields({"expireAfterSeconds", "timeseries", "cappedSize", "cappedMax",
+                           "changeStreamPreAndPostImages", "dryRun"});
   const bool has_index = !arguments.get_value("index").is_nullish();
   const DocumentView index_argument = arguments.get_document("index");
   const std::string options = read_collection_options(arguments);
+  const std::string view_options = read_view_options(arguments);
   CO_RETURN_IF_ERROR(arguments.finish());
   const bool has_options = !DocumentView(options).empty();
+  if (!DocumentView(view_options).empty()) {
+    if (!has_index && !has_options)
+      co_return co_await modify_view(context, DocumentView(view_options));
+    co_return make_error(ErrorCode::invalid_options, "a view has neither indexes nor a validator");
+  }
   if (has_options) {
     CO_RETURN_IF_ERROR(
         auth::authorize(context, security::Privilege::db_admin, context.request.database));
     CO_RETURN_IF_ERROR(co_await check_collection_options(context, options));
   }
   while (true) {
-    CO_ASSIGN_OR_RETURN(const auto summary,
-                        co_await read_summary(context, has_index || has_options));
+    CO_ASSIGN_OR_RETURN(const auto summary, co_await read_summary(context, has_index || has_options,
+                                                                  /*allows_view=*/true));
     if (!has_index && !has_options) co_return {};
+    if (summary.metadata().is_view())
+      co_return make_error(ErrorCode::invalid_options,
+                           "a view has neither indexes nor a validator");
     messages::ModifyCollectionRequest request;
     *request.mutable_collection() = messages::make_reference(summary.metadata());
     if (has_options) request.set_options_change(options);

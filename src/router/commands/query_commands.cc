@@ -5,6 +5,7 @@
 #include "router/changes/change_stream.h"
 #include "router/commands/handlers.h"
 #include "router/commands/merge_stage.h"
+#include "router/commands/out_stage.h"
 #include "router/protocol/namespace_name.h"
 #include "router/read/collection_source.h"
 #include "router/read/cursor_reply.h"
@@ -98,27 +99,29 @@ document::Field get_first_stage(DocumentView stages) {
   return stage.is_document() ? stage.as_document().get_first_field() : document::Field();
 }
 
-// If the last of `stages` is a $merge, returns its operand and sets `earlier_stages`.
-ValueView split_merge_stage(DocumentView stages, std::string& earlier_stages) {
+// If the last of `stages` is a $merge or an $out, returns it and sets `earlier_stages`.
+document::Field split_writing_stage(DocumentView stages, std::string& earlier_stages) {
   ValueView last;
   for (const document::Field& stage : stages) last = stage.value;
   if (!last.is_document() || last.as_document().count_fields() != 1) return {};
-  const ValueView operand = last.as_document().get("$merge");
-  if (operand.is_missing()) return {};
+  const document::Field writing_stage = last.as_document().get_first_field();
+  if (writing_stage.name != "$merge" && writing_stage.name != "$out") return {};
   document::Builder earlier = document::Builder::make_array();
   for (const auto& [index, stage] : stages) {
     if (stage.payload().data() != last.payload().data()) earlier.append_value("", stage);
   }
   earlier_stages = earlier.finish();
-  return operand;
+  return writing_stage;
 }
 
-Task<Status> reply_after_merge(Context& context, QueryPlan plan, ValueView operand,
-                               std::optional<std::vector<std::string>> input) {
+Task<Status> reply_after_writing(Context& context, QueryPlan plan, document::Field stage,
+                                 std::optional<std::vector<std::string>> input) {
   CO_RETURN_IF_ERROR(co_await pin_collation(context, plan));
   CO_ASSIGN_OR_RETURN(const std::unique_ptr<DocumentSource> source,
                       co_await open_source(context, plan, std::move(input)));
-  CO_RETURN_IF_ERROR(co_await run_merge_stage(context, plan, *source, operand));
+  CO_RETURN_IF_ERROR(co_await (stage.name == "$out"
+                                   ? run_out_stage(context, *source, stage.value)
+                                   : run_merge_stage(context, plan, *source, stage.value)));
   co_return co_await reply_with_cursor(context,
                                        std::make_unique<Cursor>(std::vector<std::string>()), {});
 }
@@ -229,8 +232,8 @@ Task<Status> run_aggregate(Context& context) {
   if (!input)
     CO_RETURN_IF_ERROR(auth::authorize(context, security::Privilege::read, request.database));
   std::string earlier_stages;
-  const ValueView merge = split_merge_stage(stages, earlier_stages);
-  if (!merge.is_missing()) stages = DocumentView(earlier_stages);
+  const document::Field writing_stage = split_writing_stage(stages, earlier_stages);
+  if (!writing_stage.name.empty()) stages = DocumentView(earlier_stages);
   CO_ASSIGN_OR_RETURN(const QueryPlan plan, co_await plan_aggregate(context, stages));
   if (!plan.reads_collection && (has_collection || input)) {
     co_return make_error(ErrorCode::invalid_namespace,
@@ -240,8 +243,8 @@ Task<Status> run_aggregate(Context& context) {
     co_return make_error(ErrorCode::invalid_namespace,
                          "{{aggregate: 1}} requires a stage that produces documents");
   }
-  if (!merge.is_missing())
-    co_return co_await reply_after_merge(context, plan, merge, std::move(input));
+  if (!writing_stage.name.empty())
+    co_return co_await reply_after_writing(context, plan, writing_stage, std::move(input));
   co_return co_await reply_with_plan(context, plan, options, std::move(input));
 }
 

@@ -16,6 +16,7 @@ struct CollectionView {
   std::shared_ptr<const document::ShardKeyPattern> pattern;
 
   bool exists() const { return table != nullptr; }
+  bool is_view() const { return exists() && table->get_metadata().is_view(); }
   // Returns the specification of the default collation, which is empty for the simple one.
   document::DocumentView get_collation() const {
     return exists() ? document::DocumentView(table->get_metadata().collation())

@@ -1,6 +1,10 @@
 #include "router/read/collection_source.h"
 
+#include "messages/collection_metadata.h"
+#include "router/catalog/views.h"
 #include "router/dispatch/config_calls.h"
+#include "router/protocol/namespace_name.h"
+#include "router/read/let_variables.h"
 #include "router/read/shard_scan.h"
 #include "router/read/stage_sources.h"
 
@@ -56,13 +60,70 @@ class CollectionSource final : public DocumentSource {
   bool allows_packing_ = false;
 };
 
+// From its shard, so that queries continue while the config service is down.
+Task<Result<messages::GetReply>> read_view_options(Context& context, Dispatcher& dispatcher,
+                                                   const CollectionView& view,
+                                                   const ReadSettings& read) {
+  constexpr auto method = messages::shard_methods::get_documents;
+  const ShardId shard = view.table->get_owners().front();
+  messages::GetRequest request;
+  dispatcher.fill_header(*view.table, shard, *request.mutable_header());
+  request.set_returns_options(true);
+  // A snapshot holds only documents.
+  if (context.transaction) co_return co_await dispatcher.call_primary(method, shard, request);
+  co_return co_await dispatcher.call_for_read(method, shard, request, read);
+}
+
+// Returns the plan that reads the view's source. plan.default_collation is the view's.
+Task<Result<QueryPlan>> expand_view(Context& context, QueryPlan plan, DocumentView options) {
+  if (plan.get_collation() != plan.default_collation) {
+    co_return make_error(option_not_supported_on_view,
+                         "a query cannot override the collation of the view {}",
+                         plan.collection_name);
+  }
+  if (++plan.view_depth > max_view_depth)
+    co_return make_error(view_depth_exceeded, "views are nested more than {} levels deep",
+                         max_view_depth);
+  plan.collation = plan.default_collation;
+  CO_ASSIGN_OR_RETURN(plan.collection_name,
+                      make_collection_name(messages::get_database_part(plan.collection_name),
+                                           options.get("viewOn")));
+  messages::ScanRequest& scan = plan.scan;
+  const std::string_view stages = options.get("pipeline").payload();
+  if (scan.let_variables().empty() && stages.find("$$") != std::string_view::npos)
+    scan.set_let_variables(pin_let_variables(context, {}));
+  query::PipelinePlan query{scan.filter(), scan.projection(), scan.sort(),
+                            std::nullopt,  scan.stages(),     plan.router_stages};
+  if (scan.limit() > 0)
+    query.limit = static_cast<std::int64_t>(std::min<std::uint64_t>(scan.limit(), INT64_MAX));
+  const auto prepend = [query = std::move(query)](DocumentView view_stages,
+                                                  const query::QueryContext& query_context) {
+    return query::prepend_stages(view_stages, query, query_context);
+  };
+  CO_ASSIGN_OR_RETURN(query::PipelinePlan combined,
+                      co_await compile_stages<query::PipelinePlan>(
+                          context, {scan.let_variables(), plan.get_collation()}, stages, prepend,
+                          scan.ByteSizeLong() + plan.router_stages.size()));
+  adopt_pipeline(std::move(combined), plan);
+  co_return plan;
+}
+
 }  // namespace
 
 Task<Result<QueryPlan>> resolve_plan(Context& context, QueryPlan plan) {
-  Dispatcher dispatcher(context, plan.collection_name);
-  CO_ASSIGN_OR_RETURN(const CollectionView view, co_await dispatcher.begin_attempt());
-  CO_ASSIGN_OR_RETURN(plan.default_collation, document::Collation::parse(view.get_collation()));
-  co_return plan;
+  const std::string name = plan.collection_name;
+  Dispatcher dispatcher(context, name);
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const CollectionView view, co_await dispatcher.begin_attempt());
+    CO_ASSIGN_OR_RETURN(plan.default_collation, document::Collation::parse(view.get_collation()));
+    if (!view.is_view()) co_return plan;
+    Result<messages::GetReply> reply =
+        co_await read_view_options(context, dispatcher, view, plan.read);
+    if (reply.ok())
+      co_return co_await expand_view(context, std::move(plan), DocumentView(reply->options()));
+    if (!is_internal_code(reply.error().code)) co_return std::move(reply).error();
+    dispatcher.record_failure(std::move(reply).error());
+  }
 }
 
 Task<Status> pin_collation(Context& context, QueryPlan& plan) {

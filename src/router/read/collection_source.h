@@ -1,8 +1,8 @@
 #pragma once
 
-// A query is planned as if its collection had no default collation. Its scan checks that against
-// the routing table, and the query is planned again if it differs. So an ordinary collection costs
-// nothing, and a stale table costs a retry.
+// A query is planned as if its collection were no view and had no default collation. Its scan
+// checks that against the routing table, and the query is planned again if it differs. So an
+// ordinary collection costs nothing, and a stale table costs a retry.
 
 #include "router/read/query_plan.h"
 

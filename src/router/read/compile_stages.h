@@ -19,8 +19,9 @@ struct StageEnvironment {
 // Returns `compile(stages, query context)` in `environment`, in the background if it is slow.
 template <typename Compiled>
 Task<Result<Compiled>> compile_stages(Context& context, StageEnvironment environment,
-                                      std::string_view stages, auto compile) {
-  const std::size_t byte_count = stages.size() + environment.let_variables.size();
+                                      std::string_view stages, auto compile,
+                                      std::size_t captured_bytes = 0) {
+  const std::size_t byte_count = stages.size() + environment.let_variables.size() + captured_bytes;
   return run_query_step(
       context.services.runtime, byte_count,
       [compile, owned_stages = std::string(stages), owned_environment = std::move(environment),

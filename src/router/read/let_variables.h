@@ -9,6 +9,14 @@
 
 namespace waybill::router {
 
+// Returns `variables` with the times and the random seed of the current command.
+inline std::string pin_let_variables(Context& context, DocumentView variables) {
+  const query::QueryContext query_context = context.make_query_context(variables);
+  context.pinned_clock_offset = AgreedClock::get_offset(
+      WallTime(query_context.now_ms * 1ms), context.services.runtime.get_monotonic_time());
+  return query::pin_variables(query_context);
+}
+
 // Returns the `let` document (or no bytes) that the shards and the router compile the current
 // command with, given the client's.
 inline std::string make_let_variables(Context& context, DocumentView variables) {
@@ -20,11 +28,7 @@ inline std::string make_let_variables(Context& context, DocumentView variables) 
   const bool needs_pinning =
       !variables.empty() || has_variable(request.body.bytes()) ||
       std::ranges::any_of(request.sequences, has_variable, &wire::DocumentSequence::documents);
-  if (!needs_pinning) return "";
-  const query::QueryContext query_context = context.make_query_context(variables);
-  context.pinned_clock_offset = AgreedClock::get_offset(
-      WallTime(query_context.now_ms * 1ms), context.services.runtime.get_monotonic_time());
-  return query::pin_variables(query_context);
+  return needs_pinning ? pin_let_variables(context, variables) : "";
 }
 
 }  // namespace waybill::router

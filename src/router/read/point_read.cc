@@ -135,7 +135,7 @@ class PointRead final : public Operation, rpc::ReplyReader {
 
   // Returns false if the filter has no suitable key.
   bool create_call(const CollectionView& view) {
-    if (!view.get_collation().empty()) return false;
+    if (view.is_view() || !view.get_collation().empty()) return false;
     messages::GetRequest& request = messages_.get_request;
     request.Clear();
     std::string& key = *request.add_keys();

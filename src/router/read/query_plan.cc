@@ -223,7 +223,8 @@ Task<Result<std::unique_ptr<DocumentSource>>> open_router_stages(
   const QueryScope scope{plan.collection_name.substr(0, plan.collection_name.find('.')),
                          plan.read,
                          {plan.scan.let_variables(), plan.get_collation()},
-                         plan.allows_disk_use};
+                         plan.allows_disk_use,
+                         plan.view_depth};
   co_return co_await open_stages(context, scope, std::move(scan), DocumentView(plan.router_stages));
 }
 

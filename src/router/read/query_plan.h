@@ -33,6 +33,8 @@ struct QueryPlan {
   // Absent: that of the collection, which is assumed to be default_collation.
   std::optional<document::Collation> collation = document::Collation();
   document::Collation default_collation;
+  // How many views have been replaced by their pipelines on the way to this plan.
+  int view_depth = 0;
 
   document::Collation get_collation() const { return collation.value_or(default_collation); }
 };

@@ -187,6 +187,8 @@ Task<Status> ShardScan::plan_windows(Context& context) {
     co_return co_await LocalScan(std::move(request), {}, collation)
         .fetch_documents(context, 0, documents);
   }
+  if (view_.is_view())
+    co_return make_error(plan_needs_resolution, "{} is a view", collection_name_);
   if (assumes_default_collation_) {
     CO_ASSIGN_OR_RETURN(const auto actual, document::Collation::parse(view_.get_collation()));
     if (actual != collation)

@@ -125,6 +125,7 @@ Task<Result<SourcePointer>> open_subquery(Context& context, const QueryScope& sc
   QueryPlan plan{collection_name.empty() ? scope.database + ".$cmd.aggregate" : collection_name,
                  scope.read};
   plan.collation = scope.environment.collation;
+  plan.view_depth = scope.view_depth;
   plan.allows_disk_use = scope.allows_disk_use;
   plan.scan.set_let_variables(std::move(subquery.let_variables));
   adopt_pipeline(std::move(subquery.plan), plan);

@@ -22,6 +22,7 @@ struct QueryScope {
   ReadSettings read;
   StageEnvironment environment;
   bool allows_disk_use = true;
+  int view_depth = 0;
 };
 
 // `stages` is a BSON array that query::check_stages has accepted.

@@ -7,6 +7,7 @@
 #include "messages/shard_record.h"
 #include "messages/transaction_methods.h"
 #include "messages/write_error.h"
+#include "router/catalog/views.h"
 #include "router/dispatch/config_calls.h"
 #include "router/read/shard_scan.h"
 #include "router/transaction/pending_collections.h"
@@ -83,6 +84,10 @@ Task<Status> TransactionWriter::run_statements() {
   while (advance_to_pending()) {
     CO_ASSIGN_OR_RETURN(const CollectionView view, co_await dispatcher_.begin_attempt());
     CO_RETURN_IF_ERROR(document::Collation::parse(view.get_collation()));
+    if (view.is_view()) {
+      CO_RETURN_IF_ERROR(co_await refuse_current_view(context_));
+      continue;
+    }
     CO_RETURN_IF_ERROR(
         co_await (view.exists() ? run_keyed_round(view) : handle_absent_collection()));
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "messages/lost_ranges.h"
+#include "router/catalog/views.h"
 #include "router/dispatch/config_calls.h"
 #include "router/evaluation.h"
 #include "router/write/concurrent_statements.h"
@@ -139,6 +140,7 @@ Progress WriteExecutor::run_rounds(Status task_status) {
     if (!advance_to_pending()) return {};
     if (!dispatcher_.try_begin_attempt(view_)) return dispatcher_.prepare_attempt();
     if (!view_.exists()) return handle_absent_collection();
+    if (view_.is_view()) return refuse_current_view(context_);
     if (!view_.get_collation().empty())
       RETURN_IF_ERROR(document::Collation::parse(view_.get_collation()));
     if (const WriteStatement& first = command_.statements[first_pending_index_];

@@ -214,6 +214,8 @@ rpc::CallTask get_documents(GetCall& call, ReadContext& context) {
   while (true) {
     CO_ASSIGN_OR_RETURN(const Collection* collection,
                         co_await context.ownership_check.admit_request(header, access, deadline));
+    if (request.returns_options())
+      call.get_reply().message.set_options(collection->record.metadata().options());
     const Schema& schema = *collection->schema;
     if (read_cached(context.store, schema, access, documents)) break;
     if (std::exchange(is_refusable, false) && !context.store.admit_miss())

@@ -110,14 +110,16 @@ def list_validator_codes(deployment):
     ]
 
 
-def list_collation_codes(deployment):
-    """The previous release would ignore a collation too."""
+def list_query_codes(deployment):
+    """The previous release would ignore a collation, a view and the conditions of $out too."""
     database = deployment.connect().app
     options = {"collation": {"locale": "en"}}
     commands = (
         {"create": "collated", **options},
         {"createIndexes": "counters", "indexes": [{"key": {"name": 1}, "name": "name", **options}]},
         {"find": "counters", **options},
+        {"create": "all_counters", "viewOn": "counters"},
+        {"aggregate": "counters", "pipeline": [{"$out": "copy"}], "cursor": {}},
         {"delete": "counters", "deletes": [{"q": {"name": "a"}, "limit": 0, **options}]},
     )
     return {database.command(command, check=False).get("code") for command in commands}
@@ -142,13 +144,13 @@ def case():
         restart_node(deployment.routers[0], WAYBILL)
         if (codes := list_validator_codes(deployment)) != [20, 20]:
             return f"before finalize-upgrade, validators got the codes {codes}"
-        if (codes := list_collation_codes(deployment)) != {20}:
-            return f"before finalize-upgrade, collations got the codes {codes}"
+        if (codes := list_query_codes(deployment)) != {20}:
+            return f"before finalize-upgrade, new queries got the codes {codes}"
         setting = tomllib.loads(deployment.run("finalize-upgrade").stdout)
         if (codes := list_validator_codes(deployment)) != [None, None]:
             return f"after finalize-upgrade, validators got the codes {codes}"
-        if (codes := list_collation_codes(deployment)) != {None}:
-            return f"after finalize-upgrade, collations got the codes {codes}"
+        if (codes := list_query_codes(deployment)) != {None}:
+            return f"after finalize-upgrade, new queries got the codes {codes}"
         if tomllib.loads(deployment.run("finalize-upgrade").stdout) != setting:
             return "a repeated finalize-upgrade printed another cluster_uuid"
         status = get_status(deployment)
