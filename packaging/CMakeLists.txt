@@ -23,7 +23,7 @@ install(FILES ../README.md ../CHANGELOG.md DESTINATION "${CMAKE_INSTALL_DOCDIR}"
 
 # The notices of the libraries that the binary contains, as their Debian packages state them.
 foreach(package libabsl-dev libboost1.81-dev libbson-dev libbz2-dev libcli11-dev libfmt-dev
-    libgcc-12-dev libidn-dev libintelrdfpmath-dev libjemalloc-dev liblz4-dev libpcre2-dev
+    libgcc-12-dev libicu-dev libidn-dev libintelrdfpmath-dev libjemalloc-dev liblz4-dev libpcre2-dev
     libprotobuf-dev librocksdb-dev libsnappy-dev libssl-dev libstdc++-12-dev libtomlplusplus-dev
     libxxhash-dev libzstd-dev zlib1g-dev)
   file(REAL_PATH /usr/share/doc/${package}/copyright notice)
