@@ -47,13 +47,15 @@ def start_main_job(cluster: ZoneCluster, figures: list[Figure]) -> subprocess.Po
     )
 
 
-def finish_main_job(bench: subprocess.Popen[str], figures: list[Figure]) -> dict[str, Any]:
+def finish_main_job(
+    bench: subprocess.Popen[str], figures: list[Figure], max_stall_ms: int | None = None
+) -> dict[str, Any]:
     bench.send_signal(signal.SIGINT)
     report = read_report(bench)
     longest_us = max(report["latencies"][name]["max_us"] for name in ("all_reads", "all_writes"))
     figures.append(Figure("wrong answers or lost writes", 0 if report["correct"] else 1, 0))
     figures.append(Figure("failed requests", report["totals"]["errors"], 0))
-    figures.append(Figure("longest request, ms", longest_us / 1000, 1500))
+    figures.append(Figure("longest request, ms", longest_us / 1000, max_stall_ms))
     return report
 
 
@@ -124,7 +126,7 @@ def lose_zone(cluster: ZoneCluster, figures: list[Figure]) -> None:
         cluster.start_node(node)
     figures.append(Figure("catch-up, s", wait_until(cluster.is_healthy, "the zone's catch-up")))
     time.sleep(max(0, start_time + RUN_END_S - time.monotonic()))
-    report = finish_main_job(bench, figures)
+    report = finish_main_job(bench, figures, max_stall_ms=1500)
     missed_count = sum(not meets_targets(report, second) for second in range(2, OUTAGE_START_S - 1))
     free_count = sum(node["role"] == "spare" for node in cluster.read_nodes().values())
     figures += [

@@ -26,4 +26,14 @@ primary's own polls.
 | Scan the routing table for misplaced ranges | Up to 500,000 ranges in each round, and no sizes by which to bound a move. |
 | **Divide each shard's statistics by zone, and run the unchanged policies on each part** | Chosen. A shard outside the zone looks like one that is being removed. |
 
-The ranges are in the collection's record, so a rename, a drop and a backup carry them. The shards do not log them, and `recover-config` forgets them as it does `noBalance`.
+The ranges are in the collection's record, so a rename, a drop and a backup carry them. A first version lost them in `recover-config`, after which the balancer would have spread the keys. The shards now log them with the list of shards, which is why their size is limited.
+
+## Under the main job
+
+`benchmarks/zones.py` ran each case once on three shared CPUs of an overloaded host, with 1 ms between zones, 60 ms to the far region, TLS and about 10,000 operations/s, which was 45% of the capacity. No request failed, and every answer was correct.
+
+| Case | Result |
+|---|---|
+| Six members destroyed in turn, then every node restarted | A replacement took at most 5.6 s, of which 3 s are the timeout. The longest request took 1.6 s. No router logged one above 0.6 s, so we attribute it to the generator's reconnections to a restarted router. |
+| The zone with every primary lost for 20 s | The longest request took 290 ms, the zone caught up in 3.1 s, and no spare was used. The p99 targets were missed before the loss too, so this run says nothing about them. |
+| The region lost | The two shards lost 31 and 42 entries. Promoting the three sets took 10 s. |

@@ -73,7 +73,7 @@ Task<Status> recover_config_service(ClusterAccess cluster, messages::RecoverCata
                                          users.users_size()));
   progress.notices.emplace_back(
       "Lost: split points, databases without collections, "
-      "zones, noBalance flags, and unfinished removals of shards.");
+      "noBalance flags, and unfinished removals of shards.");
   co_return Status();
 }
 

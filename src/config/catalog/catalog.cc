@@ -11,12 +11,14 @@ namespace {
 void add_to_indexes(Catalog& catalog, const Collection& collection) {
   if (collection.record.state() == CollectionRecord::RENAMING)
     catalog.renaming_names.insert(collection.get_name());
+  if (!collection.record.zone_ranges().empty()) catalog.zoned_names.insert(collection.get_name());
   for (const ShardId owner : collection.get_table().get_owners())
     catalog.range_counts[owner] += collection.get_table().get_range_count(owner);
 }
 
 void remove_from_indexes(Catalog& catalog, const Collection& collection) {
   catalog.renaming_names.erase(collection.get_name());
+  catalog.zoned_names.erase(collection.get_name());
   for (const ShardId owner : collection.get_table().get_owners())
     catalog.range_counts.at(owner) -= collection.get_table().get_range_count(owner);
 }
@@ -101,6 +103,15 @@ const Collection* Catalog::find_collection(std::string_view name, IncarnationId 
   const Collection* collection = find_collection(name);
   return collection != nullptr && collection->get_incarnation() == incarnation ? collection
                                                                                : nullptr;
+}
+
+std::vector<const Collection*> Catalog::list_zoned_collections() const {
+  std::vector<const Collection*> zoned;
+  for (const std::string& name : zoned_names) {
+    const Collection* collection = find_collection(name);
+    if (collection != nullptr && collection->is_visible()) zoned.push_back(collection);
+  }
+  return zoned;
 }
 
 Result<const Collection*> Catalog::resolve_collection(

@@ -73,6 +73,8 @@ struct Catalog {
              return *collections.find(name);
            });
   }
+  // Returns the visible collections that have zone ranges.
+  std::vector<const Collection*> list_zoned_collections() const;
   // Fails with stale_routing if the reference is outdated.
   Result<const Collection*> resolve_collection(
       const messages::CollectionReference& reference) const;
@@ -93,6 +95,7 @@ struct Catalog {
   CollectionMap staged_collections;
   // Indexes of both. No staged collection is being renamed.
   std::set<std::string> renaming_names;
+  std::set<std::string> zoned_names;
   std::map<ShardId, std::size_t> range_counts;
   std::map<ShardId, messages::ShardRecord> shards;
   std::map<std::string, messages::DatabaseRecord, std::less<>> databases;

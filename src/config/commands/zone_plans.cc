@@ -8,7 +8,7 @@ namespace {
 using messages::ShardRecord;
 using messages::ZoneRange;
 
-// Every change of a shard or a collection logs its whole record.
+// Every shard logs all zones with each version of the catalog.
 constexpr std::size_t max_zone_name_bytes = 128;
 constexpr int max_zones_per_shard = 64;
 constexpr std::size_t max_zone_range_bytes = 64 * kibibyte;
@@ -36,14 +36,11 @@ bool is_in_zone(const ShardRecord& shard, const std::string& zone) {
 Status require_other_zone_shard(const Catalog& catalog, const ShardRecord& shard,
                                 const std::string& zone) {
   if (has_zone_shard(catalog, zone, &shard)) return {};
-  for (const auto& [name, collection] : catalog.collections) {
-    if (!collection.is_visible() ||
-        std::ranges::count(collection.record.zone_ranges(), zone, &ZoneRange::zone) == 0) {
-      continue;
-    }
+  for (const Collection* collection : catalog.list_zoned_collections()) {
+    if (std::ranges::count(collection->record.zone_ranges(), zone, &ZoneRange::zone) == 0) continue;
     return make_error(ErrorCode::zone_still_in_use,
                       "'{}' is the only shard of zone '{}', which has a range of {}", shard.name(),
-                      zone, name);
+                      zone, collection->get_name());
   }
   return {};
 }
@@ -100,11 +97,13 @@ Plan plan_zone_range(const Catalog& catalog, const Collection& collection, const
   }
   *changed.Add() = range;
   std::rotate(changed.begin() + (next - ranges.begin()), changed.end() - 1, changed.end());
-  std::size_t byte_count = 0;
-  for (const ZoneRange& other : changed) byte_count += other.ByteSizeLong();
+  std::size_t byte_count = range.ByteSizeLong();
+  for (const Collection* zoned : catalog.list_zoned_collections()) {
+    for (const ZoneRange& other : zoned->record.zone_ranges()) byte_count += other.ByteSizeLong();
+  }
   if (byte_count <= max_zone_range_bytes) return change;
-  return make_error(ErrorCode::bad_value, "the zone ranges of {} would exceed {} bytes",
-                    collection.get_name(), max_zone_range_bytes);
+  return make_error(ErrorCode::bad_value, "the cluster's zone ranges would exceed {} bytes",
+                    max_zone_range_bytes);
 }
 
 }  // namespace waybill::config

@@ -54,6 +54,11 @@ messages::ShardList make_shard_list(const Catalog& catalog) {
       rename.set_replaced_incarnation(replaced->metadata().incarnation());
     }
   }
+  for (const Collection* collection : catalog.list_zoned_collections()) {
+    messages::ShardList::CollectionZones& zones = *list.add_collection_zones();
+    zones.set_incarnation(to_underlying(collection->get_incarnation()));
+    *zones.mutable_ranges() = collection->record.zone_ranges();
+  }
   return list;
 }
 

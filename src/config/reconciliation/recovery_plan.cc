@@ -161,10 +161,33 @@ class RecoveryPlanner {
       }
     }
     for (DesiredShard& shard : plan_.shards) shard.last_incarnation = cluster_.last_incarnation();
+    add_zones();
     return std::move(plan_);
   }
 
  private:
+  void add_zones() {
+    const auto get_rank = [](const ShardCatalog& shard) {
+      const messages::ShardList& list = shard.shard_list();
+      return std::pair(list.former_config_set_ids_size(), list.version());
+    };
+    if (shards_.empty()) return;
+    const messages::ShardList& list = std::ranges::max_element(shards_, {}, get_rank)->shard_list();
+    for (messages::ShardRecord& shard : *plan_.change.mutable_shards()) {
+      const auto listed =
+          std::ranges::find(list.shards(), shard.name(), &messages::ShardRecord::name);
+      if (listed != list.shards().end()) *shard.mutable_zones() = listed->zones();
+    }
+    std::map<std::uint64_t, const messages::ShardList::CollectionZones*> zones_by_incarnation;
+    for (const auto& zones : list.collection_zones())
+      zones_by_incarnation[zones.incarnation()] = &zones;
+    for (CollectionChange& collection : *plan_.change.mutable_collections()) {
+      const auto zones = zones_by_incarnation.find(collection.record().metadata().incarnation());
+      if (zones != zones_by_incarnation.end())
+        *collection.mutable_record()->mutable_zone_ranges() = zones->second->ranges();
+    }
+  }
+
   Status discard_missing_shards(std::span<const std::string> discarded_names) {
     for (const messages::ShardRecord& shard : find_missing_shards(shards_)) {
       if (std::ranges::count(discarded_names, shard.name()) == 0)

@@ -1,7 +1,7 @@
 """Pins a key range to a zone with MongoDB's commands.
 
 Expected: MongoDB's error codes; the balancer moves the range; and the range stays pinned through a
-rename, a backup and its restore, but not through a drop.
+rename, recover-config and a restore, but not through a drop.
 """
 
 import os
@@ -10,6 +10,7 @@ from bson import MaxKey, MinKey
 from deployment import Deployment
 from harness import run_case, run_waybill, wait_until
 from pymongo.errors import OperationFailure
+from recovery_support import format_shard, reboot_set, remove_data, restart_router
 
 LOW, HIGH = {"region": "eu", "_id": MinKey()}, {"region": "ev", "_id": MinKey()}
 
@@ -61,6 +62,13 @@ def case():
         assert count_on_shard(items, "shard0") == 20
 
         items.rename("parcels")
+        assert list_tags(client) == [("app.parcels", LOW, HIGH, "eu")]
+        reboot_set(deployment, "config", remove_data)
+        deployment.wait_for_members("config")
+        shards = [f"--shard={format_shard(deployment, name)}" for name in deployment.shard_names]
+        deployment.run("recover-config", *shards, "--yes")
+        client = restart_router(deployment)
+        admin = client.admin
         assert list_tags(client) == [("app.parcels", LOW, HIGH, "eu")]
         backup = os.path.join(deployment.root, "backup")
         run_waybill("backup", *deployment.target_arguments, "--output", backup)
