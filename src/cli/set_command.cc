@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "backup/job.h"
 #include "cli/cluster_commands.h"
-#include "messages/catalog_command.h"
 #include "messages/settings_methods.h"
 #include "node/setting_parser.h"
 
@@ -78,10 +78,9 @@ Status change_settings(const ClusterArguments& arguments) {
   ASSIGN_OR_RETURN(const messages::ChangeSettingsRequest request, make_request(arguments));
   return run_on_cluster(arguments.target, [&](Administrator& administrator) -> Status {
     RealRuntime& runtime = administrator.get_runtime();
-    messages::CatalogCommand command(runtime, administrator.get_observer().get_config_client(),
-                                     methods::change_settings, request);
-    const MonotonicTime deadline = runtime.get_deadline_after(command_timeout);
-    const auto settings = runtime.run_task(command.call_primary(deadline));
+    const auto settings = runtime.run_task(
+        backup::call_with_retries(runtime, administrator.get_observer().get_config_client(),
+                                  methods::change_settings, request, command_timeout));
     if (!settings.ok() && settings.error().code == ErrorCode::command_not_found) {
       return make_error(ErrorCode::illegal_operation,
                         "'cluster set' requires 'waybill cluster finalize-upgrade'");

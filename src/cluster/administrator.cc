@@ -309,8 +309,13 @@ Status Administrator::send_registration(const replication::ReplicaSet& shard,
   for (const auto& member : shard.members()) request.add_addresses(member.address());
   messages::CatalogCommand command(runtime_, observer_.get_config_client(),
                                    messages::config_methods::add_shard, std::move(request));
-  const auto added =
-      runtime_.run_task(command.call_primary(runtime_.get_deadline_after(operation_timeout)));
+  const MonotonicTime deadline = runtime_.get_deadline_after(operation_timeout);
+  auto added = runtime_.run_task(command.call_primary(deadline));
+  // The shard is stored, and the other shards are late in logging that.
+  while (!added.ok() && added.error().code == ErrorCode::timeout && added.error().outcome_unknown &&
+         !accepts_data_loss && runtime_.get_monotonic_time() < deadline) {
+    added = runtime_.run_task(command.call_primary(deadline));
+  }
   if (added.ok()) return {};
   if (added.error().code != ErrorCode::timeout) return added.error();
   const std::vector<std::string> problems = list_problems(query_members({shard}));

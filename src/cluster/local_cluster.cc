@@ -97,6 +97,21 @@ std::set<std::string> list_retired_names(const Layout& layout,
   return names;
 }
 
+// The operator starts those, so the layout lacks them. Each returned set has only that member.
+std::vector<replication::ReplicaSet> list_non_voting_members(
+    const std::vector<node::MemberReport>& reports) {
+  std::vector<replication::ReplicaSet> sets;
+  for (const node::MemberReport& report : reports) {
+    if (!report.status.ok() || report.status->state() != "primary") continue;
+    for (const replication::Member& member : report.status->replica_set().members()) {
+      if (!member.is_non_voting()) continue;
+      sets.emplace_back().set_name(report.set_name);
+      *sets.back().add_members() = member;
+    }
+  }
+  return sets;
+}
+
 // Returns the options that give the cluster's shape, unless `options` agree with it.
 std::optional<std::string> find_shape_conflict(const Layout& layout, const StartOptions& options) {
   const std::size_t shard_count = layout.get_replica_sets().size() - 1;
@@ -284,6 +299,11 @@ std::string LocalCluster::describe_nodes() {
     node::append_member_fields(builder.begin_document(""), report);
     finish_node(*layout_.find_node(report.peer.name));
   }
+  for (const node::MemberReport& report :
+       administrator_->query_members(list_non_voting_members(reports))) {
+    node::append_member_fields(builder.begin_document(""), report);
+    builder.end_nested();
+  }
   for (const std::string& name : retired_names) {
     const NodeLayout node = *layout_.find_node(name);
     begin_node(node, "retired");
@@ -440,7 +460,8 @@ Status LocalCluster::force_members(const replication::ReplicaSet& replica_set,
   auto& members = *former.mutable_members();
   members.erase(std::remove_if(members.begin(), members.end(),
                                [&](const replication::Member& member) {
-                                 return is_added(*layout_.find_node(member.name()));
+                                 return !member.is_non_voting() &&
+                                        is_added(*layout_.find_node(member.name()));
                                }),
                 members.end());
   replication::ReplicaSet added_set;
