@@ -15,6 +15,8 @@ the two shortcuts that ask only one follower, the four slots of the restart mark
 
 Only `force-members` promotes it. The markers of the voters do not hold its disk epochs, so a promotion by `replace-member` would need a proof of its own.
 
+A tester (a model) emptied the voters' disks, and `reset-shard` and `accept-loss` gave up writes that the running copy held. Those commands, `trust-disk` and `recover-config` now refuse while a copy has applied more than the voters hold.
+
 `force-members` ended by registering the new members, which waited until the shards had confirmed the catalog. After the loss of a region no other shard has a primary yet. An update of a registered shard's members now waits for nobody, like the config
 primary's own polls.
 

@@ -90,6 +90,8 @@ Result<messages::RecoverCatalogRequest> make_recovery_request(const ClusterArgum
 Status recover_config(const ClusterArguments& arguments) {
   return run_on_cluster(arguments.target, [&](Administrator& administrator) -> Status {
     RealRuntime& runtime = administrator.get_runtime();
+    RETURN_IF_ERROR(administrator.require_no_later_copy(
+        administrator.get_observer().get_config_client().get_replica_set()));
     backup::Manifest manifest;
     if (!arguments.backup_directory.empty()) {
       ASSIGN_OR_RETURN(

@@ -270,6 +270,7 @@ Status Administrator::register_shard(const replication::ReplicaSet& shard) {
 Status Administrator::reset_shard(const replication::ReplicaSet& successor,
                                   bool are_former_members_stopped) {
   ASSIGN_OR_RETURN(const messages::ListShardsReply list, list_current_shards());
+  RETURN_IF_ERROR(require_no_later_copy(successor));
   messages::AddShardRequest request;
   request.set_accepts_data_loss(true);
   request.set_are_former_members_stopped(are_former_members_stopped);
@@ -306,7 +307,9 @@ Status Administrator::send_registration(const replication::ReplicaSet& shard,
   const bool accepts_data_loss = request.accepts_data_loss();
   request.set_min_shard_id(messages::get_min_shard_id(list, shard.name()));
   request.set_name(shard.name());
-  for (const auto& member : shard.members()) request.add_addresses(member.address());
+  for (const auto& member : shard.members()) {
+    if (!member.is_non_voting()) request.add_addresses(member.address());
+  }
   messages::CatalogCommand command(runtime_, observer_.get_config_client(),
                                    messages::config_methods::add_shard, std::move(request));
   const MonotonicTime deadline = runtime_.get_deadline_after(operation_timeout);
@@ -333,6 +336,7 @@ Status Administrator::trust_disk(const replication::ReplicaSet& replica_set,
   const std::vector<node::MemberReport> reports = query_members({replica_set});
   RETURN_IF_ERROR(std::ranges::find(reports, member, &node::MemberReport::peer)->status);
   RETURN_IF_ERROR(check_trust_needed(reports, member_name));
+  RETURN_IF_ERROR(require_no_later_copy(replica_set));
   RETURN_IF_ERROR(
       runtime_.run_task(client_.call(replication::trust_disk_method, member, replication::Empty(),
                                      runtime_.get_deadline_after(operation_timeout))));

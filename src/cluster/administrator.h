@@ -74,6 +74,9 @@ class Administrator {
   // Adds the running member `added`, and waits until it has caught up.
   Status add_non_voting_member(const replication::ReplicaSet& replica_set,
                                replication::Member added);
+  // Precedes every command that may give up entries. Fails if a running non-voting member has
+  // applied one that all running members of `voters` lack.
+  Status require_no_later_copy(const replication::ReplicaSet& voters);
   // Refuses a voter.
   Status remove_non_voting_member(const replication::ReplicaSet& replica_set,
                                   const std::string& name);

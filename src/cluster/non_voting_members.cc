@@ -1,6 +1,9 @@
-// The methods of Administrator that add and remove a non-voting member.
+// The methods of Administrator for non-voting members.
+
+#include <algorithm>
 
 #include "cluster/administrator.h"
+#include "messages/shard_record.h"
 #include "node/settings.h"
 #include "replication/membership.h"
 #include "replication/methods.h"
@@ -16,7 +19,48 @@ constexpr Duration progress_interval = 5s;
 
 Task<> pause_polling(Runtime& runtime) { co_await sleep_for(runtime, poll_interval); }
 
+bool is_non_voting(const replication::MemberStatus& status) {
+  const replication::Member* member = replication::find_member(status.replica_set(), status.name());
+  return member != nullptr && member->is_non_voting() && status.state() != "retired";
+}
+
 }  // namespace
+
+Status Administrator::require_no_later_copy(const ReplicaSet& voters) {
+  // Empty voters do not know the copy, but the catalog does, and config_members lists the config
+  // service's.
+  ReplicaSet candidates = voters;
+  const auto add_candidates = [&candidates](const ReplicaSet& known) {
+    for (const replication::Member& member : known.members()) {
+      if (replication::find_member(candidates, member.name()) == nullptr)
+        *candidates.add_members() = member;
+    }
+  };
+  if (voters.name() == node::config_set_name) {
+    add_candidates(settings_.config_members);
+  } else if (const auto list = runtime_.run_task(observer_.list_shards()); list.ok()) {
+    for (const messages::ShardRecord& shard : list->shards()) {
+      if (shard.name() == voters.name()) add_candidates(messages::make_replica_set(shard));
+    }
+  }
+  const std::vector<node::MemberReport> reports = query_members({candidates});
+  for (const node::MemberReport& copy : reports) {
+    if (!copy.status.ok() || !is_non_voting(*copy.status)) continue;
+    const auto holds_entries = [&](const node::MemberReport& voter) {
+      return &voter != &copy && voter.status.ok() &&
+             voter.status->replica_set().id() == copy.status->replica_set().id() &&
+             (voter.status->state() == "primary" ||
+              voter.status->last_time() >= copy.status->applied_time());
+    };
+    if (std::ranges::any_of(reports, holds_entries)) continue;
+    return make_error(ErrorCode::illegal_operation,
+                      "the non-voting member {0} holds writes that the voters lack. Stop them, and "
+                      "run 'waybill cluster force-members {1} --keep {0}'; or stop {0} to give "
+                      "those writes up",
+                      copy.peer.name, voters.name());
+  }
+  return {};
+}
 
 Result<ReplicaSet> Administrator::change_non_voting_member(
     const ReplicaSet& replica_set, replication::ChangeMembersRequest request) {
