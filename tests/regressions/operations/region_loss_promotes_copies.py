@@ -52,9 +52,6 @@ def case():
             lambda: call_or_none("read", lambda: len(list(far_items.find()))) == DOCUMENT_COUNT,
             "a read from the copies",
         )
-        # A later version of the catalog on a shard's copy would need recover-config.
-        client.admin.command("balancerStart")
-        client.admin.command("balancerStop")
         for name, copy in copies.items():
             wait_for_replication(deployment, deployment.wait_for_members(name)[0], copy)
 
