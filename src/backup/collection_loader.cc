@@ -1,13 +1,29 @@
 #include "backup/collection_loader.h"
 
+#include "base/cluster_version.h"
 #include "messages/config_methods.h"
+#include "messages/restore.h"
 #include "messages/shard_methods.h"
 #include "messages/shard_record.h"
+#include "runtime/executor.h"
 
 namespace waybill::backup {
 namespace {
 
-constexpr int max_statements_per_request = 1000;
+constexpr std::size_t max_statements_per_request = 1000;
+
+Result<std::vector<messages::Statement>> make_statements(const document::ShardKeyPattern& pattern,
+                                                         std::vector<std::string> documents) {
+  std::vector<messages::Statement> statements(documents.size());
+  for (std::size_t index = 0; index < documents.size(); ++index) {
+    messages::Statement& statement = statements[index];
+    statement.set_index(index);
+    ASSIGN_OR_RETURN(*statement.mutable_key(),
+                     pattern.extract_document_key(document::DocumentView(documents[index])));
+    statement.set_document(std::move(documents[index]));
+  }
+  return statements;
+}
 
 }  // namespace
 
@@ -40,6 +56,8 @@ Task<Status> CollectionLoader::refresh_routing() {
                         messages::make_replica_set(shard));
     if (!shard.is_draining()) available_shard_names_.push_back(shard.name());
   }
+  if (!index_version_ && ClusterVersion{listed.cluster_version()} >= ClusterVersion::release_0_3)
+    index_version_ = table.get_metadata().index_version();
   table_ = std::move(table);
   co_return Status();
 }
@@ -81,16 +99,15 @@ Task<Status> CollectionLoader::load_batch(Session& session, std::vector<std::str
   co_return Status();
 }
 
-Task<Status> CollectionLoader::insert_documents(const Session& session,
+Task<Status> CollectionLoader::insert_documents(Session session,
                                                 std::vector<std::string> documents) {
-  std::vector<messages::Statement> statements;
-  for (std::size_t index = 0; index < documents.size(); ++index) {
-    messages::Statement& statement = statements.emplace_back();
-    statement.set_index(index);
-    CO_ASSIGN_OR_RETURN(*statement.mutable_key(),
-                        pattern_.extract_document_key(document::DocumentView(documents[index])));
-    statement.set_document(std::move(documents[index]));
-  }
+  auto make = [pattern = pattern_, documents = std::move(documents)]() mutable {
+    return make_statements(pattern, std::move(documents));
+  };
+  CO_ASSIGN_OR_RETURN(
+      std::vector<messages::Statement> statements,
+      co_await run_in_background(cluster_.runtime, ThreadPool::read, std::move(make)));
+  if (index_version_ && co_await load_runs(statements)) session.ignores_duplicates = true;
   std::span<const messages::Statement> remaining = statements;
   while (!remaining.empty()) {
     const Result<int> executed_count = co_await send_statements(session, remaining);
@@ -105,28 +122,63 @@ Task<Status> CollectionLoader::insert_documents(const Session& session,
   co_return Status();
 }
 
-Task<Result<int>> CollectionLoader::send_statements(
-    const Session& session, std::span<const messages::Statement> statements) {
+Task<bool> CollectionLoader::load_runs(std::vector<messages::Statement>& statements) {
+  std::vector<messages::Statement> skipped;
+  bool has_failure = false;
+  for (std::span remaining(statements); !remaining.empty();) {
+    messages::RestoreDocumentsRequest request;
+    request.set_index_version(*index_version_);
+    const auto route = route_statements(remaining, *request.mutable_write());
+    if (!route.ok()) {
+      std::ranges::move(remaining, std::back_inserter(skipped));
+      break;
+    }
+    auto& sent = *request.mutable_write()->mutable_statements();
+    std::ranges::move(remaining.first(route->second), RepeatedPtrFieldBackInserter(&sent));
+    remaining = remaining.subspan(route->second);
+    const Result<messages::RestoreDocumentsReply> reply = co_await route->first->call_primary(
+        messages::shard_methods::restore_documents, request,
+        cluster_.runtime.get_deadline_after(request_timeout / 4));
+    has_failure |= !reply.ok();
+    for (int index = 0; index < sent.size(); ++index) {
+      if (!reply.ok() || std::ranges::binary_search(reply->skipped_indexes(), index))
+        skipped.push_back(std::move(sent[index]));
+    }
+    destroy_in_background(cluster_.runtime, std::move(request));
+  }
+  statements = std::move(skipped);
+  co_return has_failure;
+}
+
+Result<std::pair<replication::ReplicaSetClient*, std::size_t>> CollectionLoader::route_statements(
+    std::span<const messages::Statement> statements, messages::WriteRequest& request) {
   const ShardId owner = table_->find_owner(statements.front().key());
   const auto shard = shards_.find(owner);
   if (shard == shards_.end())
-    co_return make_error(ErrorCode::stale_routing, "shard {} was removed", owner);
-  messages::WriteRequest request;
+    return make_error(ErrorCode::stale_routing, "shard {} was removed", owner);
   request.mutable_header()->set_incarnation(to_underlying(table_->get_incarnation()));
   request.mutable_header()->set_routing_version(to_underlying(table_->get_version()));
   request.mutable_header()->set_shard_version(to_underlying(table_->get_shard_version(owner)));
   request.set_is_restore(true);
+  std::size_t count = 1;
+  while (count < std::min(statements.size(), max_statements_per_request) &&
+         table_->find_owner(statements[count].key()) == owner) {
+    ++count;
+  }
+  return std::pair(&shard->second, count);
+}
+
+Task<Result<int>> CollectionLoader::send_statements(
+    const Session& session, std::span<const messages::Statement> statements) {
+  messages::WriteRequest request;
+  CO_ASSIGN_OR_RETURN(const auto route, route_statements(statements, request));
   request.mutable_identity()->set_session(session.id);
   request.mutable_identity()->set_transaction_number(session.transaction_number);
-  for (const messages::Statement& statement : statements) {
-    if (request.statements_size() == max_statements_per_request ||
-        table_->find_owner(statement.key()) != owner)
-      break;
+  for (const messages::Statement& statement : statements.first(route.second))
     *request.add_statements() = statement;
-  }
   CO_ASSIGN_OR_RETURN(
       const messages::WriteReply reply,
-      co_await call_with_retries(cluster_.runtime, shard->second,
+      co_await call_with_retries(cluster_.runtime, *route.first,
                                  messages::shard_methods::write_documents, request));
   const int executed_count = std::min(reply.results_size(), request.statements_size());
   for (int index = 0; index < executed_count; ++index) {

@@ -14,7 +14,7 @@
 
 namespace waybill::backup {
 
-// Inserts documents into one existing collection, exactly once, directly on the owning shards.
+// Inserts documents into one existing collection, directly on the owning shards.
 class CollectionLoader {
  public:
   CollectionLoader(ClusterAccess cluster, std::string name, document::ShardKeyPattern pattern)
@@ -58,10 +58,16 @@ class CollectionLoader {
   Task<Status> load_file(const DocumentFile& file, Load load, std::uint64_t& loaded_batch_count);
   Task<Status> load_batch(Session& session, std::vector<std::string> documents, ExpiryGuard& guard,
                           std::uint64_t& loaded_batch_count);
-  Task<Status> insert_documents(const Session& session, std::vector<std::string> documents);
+  Task<Status> insert_documents(Session session, std::vector<std::string> documents);
+  // Sends `statements` with restore_documents, and leaves those that need an ordinary write.
+  // Returns true if some of them may have been inserted all the same.
+  Task<bool> load_runs(std::vector<messages::Statement>& statements);
   // Sends the leading statements that have one owner, and returns how many were executed.
   Task<Result<int>> send_statements(const Session& session,
                                     std::span<const messages::Statement> statements);
+  // Returns how many of the first `statements` go in one request, and fills its header.
+  Result<std::pair<replication::ReplicaSetClient*, std::size_t>> route_statements(
+      std::span<const messages::Statement> statements, messages::WriteRequest& request);
 
   ClusterAccess cluster_;
   std::string name_;
@@ -69,6 +75,8 @@ class CollectionLoader {
   std::optional<routing::RoutingTable> table_;
   std::map<ShardId, replication::ReplicaSetClient> shards_;
   std::vector<std::string> available_shard_names_;
+  // Of the collection before the load. Nullopt until the cluster can log compressed runs.
+  std::optional<std::uint64_t> index_version_;
 };
 
 }  // namespace waybill::backup

@@ -16,6 +16,12 @@ Task<> record_failure(Task<Status> task, Status& first_failure) {
   if (first_failure.ok()) first_failure = std::move(status);
 }
 
+Task<> read_batch(Runtime& runtime, std::shared_ptr<DocumentReader> reader,
+                  Result<std::vector<std::string>>& batch) {
+  batch = co_await run_in_background(runtime, ThreadPool::read,
+                                     [reader] { return reader->read_documents(); });
+}
+
 Task<Status> save_periodically(Runtime& runtime, const std::string& path,
                                const google::protobuf::MessageLite& record) {
   while (true) {
@@ -36,14 +42,17 @@ Task<Result<DocumentFile>> read_document_file(Runtime& runtime, const std::strin
         return DocumentReader::open(file_system, directory, file);
       }));
   const auto reader = std::make_shared<DocumentReader>(std::move(opened));
+  Result<std::vector<std::string>> next = std::vector<std::string>();
+  co_await read_batch(runtime, reader, next);
   while (true) {
-    CO_ASSIGN_OR_RETURN(std::vector<std::string> documents,
-                        co_await run_in_background(runtime, ThreadPool::read,
-                                                   [reader] { return reader->read_documents(); }));
+    CO_ASSIGN_OR_RETURN(std::vector<std::string> documents, std::move(next));
     if (documents.empty()) co_return reader->get_summary();
     progress.document_count += documents.size();
     for (const std::string& document : documents) progress.byte_count += document.size();
+    TaskGroup read_ahead(runtime);
+    read_ahead.spawn_inline(read_batch(runtime, reader, next));
     if (handler != nullptr) CO_RETURN_IF_ERROR(co_await (*handler)(std::move(documents)));
+    co_await read_ahead.wait_until_below(1);
   }
 }
 

@@ -28,6 +28,7 @@
 #include "shard/write/conflict_queues.h"
 #include "shard/write/document_expiry.h"
 #include "shard/write/document_writer.h"
+#include "shard/write/restore_documents.h"
 #include "shard/write/write_queue.h"
 #include "shard/write/writes.h"
 
@@ -170,6 +171,9 @@ class ShardServer::Components final : StateMachine::Listener {
     });
     server.register_handler(methods::release_snapshot, [this](auto&& request) {
       return acknowledge(release_snapshot(read_context_, request));
+    });
+    server.register_handler(methods::restore_documents, [this](auto&& request) {
+      return restore_documents(write_context_, request);
     });
     server.register_handler(methods::acquire_lease, [this](auto&& request) {
       return acquire_lease(write_context_, request);

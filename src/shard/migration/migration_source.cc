@@ -70,7 +70,7 @@ bool MigrationSource::Filter::is_transferred(std::string_view key,
 void MigrationSource::collect_changes(std::span<const Mutation> mutations) {
   if (!is_collecting_) return;
   for (const Mutation& mutation : mutations) {
-    // Runs hold index entries, or the documents of lost ranges, which cannot move.
+    // A run's documents are in lost ranges, which cannot move, or also have mutations of their own.
     if (!has_single_key(mutation.kind)) continue;
     std::optional<std::string_view> value;
     if (mutation.value) value = *mutation.value;

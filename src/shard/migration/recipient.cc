@@ -151,7 +151,7 @@ Task<Status> Recipient::copy_range(WriteBatch& write_batch, std::uint64_t migrat
   LoadPipeline pipeline(
       context_,
       {document_writer_.get_load_dictionaries(), [&] { return find_collection(migration_id); },
-       stage_item, make_migration_rules(), storage::IoConsumer::migration},
+       stage_item, make_migration_rules(), nullptr, storage::IoConsumer::migration},
       context_.options.migration_window_bytes);
   std::size_t uncommitted_bytes = 0;
   while (stream.is_copying()) {

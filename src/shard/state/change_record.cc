@@ -108,14 +108,30 @@ void decode_record(DocumentView record, const MutationView& mutation, bool is_fo
 void decode_records(std::span<const MutationView> mutations,
                     const messages::ChangesRequest& request, std::uint32_t& ordinal,
                     messages::ChangesReply& reply) {
+  const auto run_mutation =
+      std::ranges::find(mutations, MutationKind::put_compressed_run, &MutationView::kind);
+  std::optional<storage::SortedRun> run;
+  std::string buffer;
+  const std::uint32_t first_ordinal = ordinal + 1;
   for (std::size_t index = 1; index < mutations.size(); ++index) {
     if (mutations[index].kind != MutationKind::change_record) continue;
     const DocumentView record(mutations[index].key);
     ++ordinal;
     if (!messages::is_in_scope(request, record.get("n").as_string())) continue;
+    MutationView mutation = mutations[index - 1];
+    if (run_mutation != mutations.end()) {
+      if (!run) {
+        run.emplace(storage::make_value(std::string(run_mutation->value)),
+                    storage::SortedRun::Format::compressed);
+      }
+      CHECK(ordinal - first_ordinal < run->size(), "a run of {} documents has more change records",
+            run->size());
+      const auto [key, value, compression] = (*run)[ordinal - first_ordinal];
+      mutation = {MutationKind::put, key, compression.decode_value(value, buffer)};
+    }
     Change& change = *reply.add_changes();
     change.set_ordinal(ordinal);
-    decode_record(record, mutations[index - 1], request.is_for_restore(), change);
+    decode_record(record, mutation, request.is_for_restore(), change);
   }
 }
 

@@ -63,6 +63,7 @@ std::size_t get_encoded_size(const Mutation& mutation) {
   if (mutation.is_in_fragments) return 0;
   const std::size_t record_bytes =
       mutation.change_record.empty() ? 0 : header_bytes + mutation.change_record.size();
+  if (mutation.is_in_run) return record_bytes;
   return header_bytes + mutation.key.size() + get_value_bytes(mutation).size() + record_bytes;
 }
 
@@ -75,7 +76,8 @@ std::string begin_payload(std::size_t mutation_bytes) {
 
 void append_mutation(std::string& payload, const Mutation& mutation) {
   if (mutation.is_in_fragments) return;
-  append_view(payload, {mutation.kind, mutation.key, get_value_bytes(mutation)});
+  if (!mutation.is_in_run)
+    append_view(payload, {mutation.kind, mutation.key, get_value_bytes(mutation)});
   if (!mutation.change_record.empty()) {
     append_view(payload, {MutationKind::change_record, mutation.change_record});
   }
@@ -118,7 +120,7 @@ Status decode_payload(std::string_view payload, std::vector<Mutation>& mutations
     mutation.value.reset();
     mutation.operand = has_operand(view->kind) ? view->value : std::string_view();
     mutation.change_record.clear();
-    mutation.is_in_fragments = false;
+    mutation.is_in_fragments = mutation.is_in_run = false;
     if (!has_operand(view->kind) && view->kind != MutationKind::remove) {
       // The index entries of a document have equal values, so they share one.
       const bool is_repeated = last_put && *mutations[*last_put].value == view->value;

@@ -38,6 +38,7 @@ enum class MutationKind : std::uint8_t {
   // Changes no key. Its key is Mutation::change_record of the preceding mutation.
   change_record = 8,
   // As put_run, for documents in SortedRun::Format::compressed. From ClusterVersion::release_0_3.
+  // The entry's change records, if any, belong to the run's documents, in their order.
   put_compressed_run = 9,
 };
 
@@ -67,6 +68,8 @@ struct Mutation {
   std::string change_record;
   // The entry's fragments hold this mutation, so its own payload omits it.
   bool is_in_fragments = false;
+  // A compressed run of the entry puts this document, so the payload has only its change_record.
+  bool is_in_run = false;
   // With a change_record: the document that it replaces, for snapshots. It is not logged.
   storage::Value old_document;
 };

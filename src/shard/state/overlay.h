@@ -22,7 +22,8 @@ namespace waybill::shard {
 // Range removals are not visible here. They accompany catalog changes that make the removed keys
 // unreachable, and background writers wait until a catalog change is applied. Sorted runs hold
 // index entries, which writes read only by range, or the documents of a bulk load, which nothing
-// reads by key before they are applied. So find_value does not see them.
+// reads by key before they are applied unless they are also staged one by one. So find_value does
+// not see them.
 class Overlay {
  public:
   // Latest values by storage key; null for a removed key.

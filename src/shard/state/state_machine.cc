@@ -26,6 +26,7 @@ constexpr std::size_t max_reused_mutation_bytes = 4 * kibibyte;
 void add_to_batch(storage::WriteBatch& batch, Mutation& mutation) {
   mutation.old_document.reset();
   storage::Value value = std::move(mutation.value);
+  if (mutation.is_in_run) return;
   if (mutation.kind == MutationKind::remove_range)
     return batch.remove_range({mutation.key, *value});
   if (is_run(mutation.kind)) return batch.put_run(std::move(value), get_run_format(mutation.kind));

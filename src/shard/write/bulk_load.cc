@@ -20,13 +20,6 @@ constexpr std::size_t expected_compression_ratio = 2;
 // A member writes a run to its log and to a value file.
 constexpr std::size_t writes_per_run = 2;
 
-// One log entry.
-struct LoadPart {
-  // The index entries, and then the run.
-  std::vector<Mutation> mutations;
-  ItemPointers items;
-};
-
 struct LoadPlan {
   std::vector<LoadPart> parts;
   ItemPointers other_items;
@@ -46,7 +39,7 @@ class LoadPlanner {
         rules_(std::move(rules)),
         limits_(limits),
         writer_(dictionary, min_compressed_bytes) {
-    rules_.put_kind = std::nullopt;
+    if (rules_.put_kind != MutationKind::put) rules_.put_kind = std::nullopt;
   }
 
   LoadPlan make_plan(const Items& items) && {
@@ -79,6 +72,7 @@ class LoadPlanner {
         plan_change(schema_, {key, nullptr, item.document}, rules_, limits_, entries);
     if (!is_planned.ok() || !*is_planned || !entries.unique_keys.empty()) return false;
     for (Mutation& mutation : entries.mutations) {
+      mutation.is_in_run = mutation.key == item.key;
       entry_bytes_ += get_encoded_size(mutation);
       part_.mutations.push_back(std::move(mutation));
     }
@@ -91,8 +85,9 @@ class LoadPlanner {
     if (part_.items.empty()) return;
     std::string run = writer_.take_bytes();
     run.shrink_to_fit();
-    part_.mutations.push_back({MutationKind::put_compressed_run, part_.items.front()->key,
-                               storage::make_value(std::move(run))});
+    part_.mutations.insert(part_.mutations.begin(),
+                           {MutationKind::put_compressed_run, part_.items.front()->key,
+                            storage::make_value(std::move(run))});
     plan_.parts.push_back(std::exchange(part_, {}));
     entry_bytes_ = 0;
   }
@@ -103,7 +98,7 @@ class LoadPlanner {
   storage::CompressedRunWriter writer_;
   LoadPlan plan_;
   LoadPart part_;
-  // Of the index entries of part_.
+  // Of the mutations of part_.
   std::size_t entry_bytes_ = 0;
 };
 
@@ -129,7 +124,7 @@ Task<LoadPlan> plan_load(LogContext& context, const LoadTarget& target,
 std::size_t estimate_written_bytes(const LoadPlan& plan) {
   std::size_t byte_count = 0;
   for (const LoadPart& part : plan.parts)
-    byte_count += writes_per_run * part.mutations.back().value->size();
+    byte_count += writes_per_run * part.mutations.front().value->size();
   for (const LoadItem* item : plan.other_items) byte_count += item->document->size();
   return byte_count;
 }
@@ -179,7 +174,13 @@ Task<Status> load_documents(LogContext& context, const LoadTarget& target, Items
   for (LoadPart& part : plan.parts) {
     const WriteBatch::Step step = [&]() -> Status {
       RETURN_IF_ERROR(begin_step());
-      if (collection->schema != schema) {
+      bool is_accepted = collection->schema == schema;
+      if (is_accepted && target.accept_run) {
+        ASSIGN_OR_RETURN(is_accepted, target.accept_run(write_batch, *collection, part));
+      }
+      // The step is going to be repeated.
+      if (write_batch.has_missing()) return {};
+      if (!is_accepted) {
         std::ranges::copy(part.items, std::back_inserter(plan.other_items));
         return {};
       }

@@ -1,6 +1,6 @@
 #pragma once
 
-// Logs documents that no client can reach yet, such as a migration's copy. A background thread
+// Logs the documents of a migration's copy or of a restore. A background thread
 // compresses them once, into runs that every member stores as they are, and computes their index
 // entries. See journal/fast_moves.md.
 
@@ -22,6 +22,13 @@ struct LoadItem {
   // The storage key.
   std::string key;
   storage::Value document;
+};
+
+// One log entry.
+struct LoadPart {
+  // The run, and then each document's index entries and, for a client's write, its own mutation.
+  std::vector<Mutation> mutations;
+  std::vector<const LoadItem*> items;
 };
 
 // Every member keeps each dictionary of its files in memory, so a primary's loads share them.
@@ -50,14 +57,16 @@ struct LoadTarget {
   // Stages an item that no run holds: it is large, has unique keys to check, or an index refuses
   // it.
   std::function<Status(WriteBatch&, const Collection&, const LoadItem&)> stage_item;
-  // Those of stage_item.
+  // Those of stage_item. Unless they are a client's, no client may reach the keys.
   ChangeRules rules;
+  // If set, it is called in the step that stages `part`. False passes its items to stage_item.
+  std::function<Result<bool>(WriteBatch&, const Collection&, const LoadPart& part)> accept_run;
   // Nullopt: the I/O budget does not pace the load.
   std::optional<storage::IoConsumer> io_consumer;
 };
 
-// Returns when the documents are applied; until then WriteBatch::read may miss them. Their keys
-// must be absent, or hold the same documents. Loads of different keys may run side by side.
+// Returns when the documents are applied. Without accept_run, their keys must be absent, or hold
+// the same documents. Loads of different keys may run side by side.
 Task<Status> load_documents(LogContext& context, const LoadTarget& target,
                             std::vector<LoadItem> items);
 
