@@ -363,3 +363,30 @@ test('pruning deletes the hours before a backup, which still rolls forward', asy
     /lacks the changes/,
   );
 });
+
+test('a restore outlasts a killed primary, and the archive holds its documents', async (context) => {
+  const fixture = await startArchivedCluster(context);
+  const { cluster, client, shipments } = fixture;
+  const documentCount = 12_000;
+  const label = 'fragile '.repeat(250);
+  await shipments.insertMany(
+    Array.from({ length: documentCount }, (_, _id) => ({ _id, depot: _id % 8, label })),
+  );
+  await fixture.waitForArchive();
+  await fixture.takeBackup();
+  const database = client.db('ravelo');
+  const base = path.join(path.dirname(fixture.archive), 'base');
+  const restore = fixture.restore(base, '--collection', namespace, '--as', 'ravelo.first');
+  await waitUntil('the restore has begun', () => database.collection('first').findOne());
+  await cluster.killNodes(await cluster.waitForPrimary('shard0'));
+  await restore;
+  await fixture.waitForArchive();
+
+  const backup = await fixture.rollForward(['--collection', 'ravelo.first']);
+  await fixture.restore(backup, '--collection', 'ravelo.first', '--as', 'ravelo.second');
+  const expected = await findAll(shipments);
+  for (const name of ['first', 'second']) {
+    assert.deepEqual(await findAll(database.collection(name)), expected);
+    assert.equal(await database.collection(name).estimatedDocumentCount(), documentCount);
+  }
+});
