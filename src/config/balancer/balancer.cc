@@ -229,7 +229,7 @@ void Balancer::update_load_history(const Collection& collection,
     known.loads.emplace_back(now, report.statistics->operations_per_second());
     std::erase_if(known.loads,
                   [&](const auto& load) { return now - load.first > options_.load_settling_time; });
-    report.sustained_load = std::ranges::min(known.loads | std::views::values);
+    report.sustained_load = compute_sustained_load(options_, known.loads);
   }
 }
 

@@ -28,8 +28,7 @@ class Balancer {
       ShardVersion version{};
       // When `version` was first seen.
       MonotonicTime change_time;
-      // Operations per second during the last load_settling_time, oldest first.
-      std::vector<std::pair<MonotonicTime, double>> loads;
+      LoadHistory loads;
     };
     std::map<ShardId, Shard> shards;
     // When each of some recent routing versions was current, oldest first.

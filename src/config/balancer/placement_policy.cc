@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <ranges>
 
 #include "config/balancer/key_profile.h"
 
@@ -200,6 +201,19 @@ class Policy {
 };
 
 }  // namespace
+
+double compute_sustained_load(const BalancerOptions& options, const LoadHistory& loads) {
+  // With the default tolerance, a severe overload is 1.75 times the mean.
+  constexpr double severity_factor = 1.4;
+  double lowest_load = loads.back().second;
+  double severe_load = 0;
+  for (const auto& [time, load] : loads | std::views::reverse) {
+    lowest_load = std::min(lowest_load, load);
+    if (loads.back().first - time >= options.load_settling_time / 4)
+      severe_load = std::max(severe_load, lowest_load / severity_factor);
+  }
+  return std::max(lowest_load, severe_load);
+}
 
 std::vector<Transfer> plan_draining(const BalancerOptions& options, bool is_sharded,
                                     std::vector<ShardReport>& reports) {

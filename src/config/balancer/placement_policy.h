@@ -22,11 +22,20 @@ struct ShardReport {
   // Its ranges have not changed for load_settling_time.
   bool is_load_settled = false;
   bool is_draining = false;
-  // The lowest operations per second that it reported during the last load_settling_time.
+  // See compute_sustained_load.
   double sustained_load = 0;
   // Its primary is too new to know its load.
   bool is_load_incomplete = false;
 };
+
+// The operations per second that a shard has reported during the last load_settling_time, oldest
+// first.
+using LoadHistory = std::vector<std::pair<MonotonicTime, double>>;
+
+// Returns the load by which the shard counts as overloaded. That is the lowest of `loads`, or else
+// a part of the lowest of the last quarter of that time, so that a severe overload is relieved
+// sooner.
+double compute_sustained_load(const BalancerOptions& options, const LoadHistory& loads);
 
 // Moves from one donor, to be made one after another.
 struct Transfer {

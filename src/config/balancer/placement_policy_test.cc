@@ -170,5 +170,20 @@ TEST_F(PlacementPolicyTest, DrainsAShardCompletely) {
   EXPECT_TRUE(list_buckets(2).empty());
 }
 
+TEST(SustainedLoadTest, NeedsTwoReportsOfASevereOverloadAndAllOfAMildOne) {
+  const auto is_overloaded = [](std::initializer_list<double> multiples_of_mean) {
+    const BalancerOptions options;
+    LoadHistory loads;
+    for (const double load : multiples_of_mean)
+      loads.emplace_back(MonotonicTime() + std::ssize(loads) * options.idle_round_interval, load);
+    return compute_sustained_load(options, loads) > 1 + options.load_tolerance;
+  };
+  EXPECT_FALSE(is_overloaded({1, 1, 30}));
+  EXPECT_FALSE(is_overloaded({2, 2, 1}));
+  EXPECT_FALSE(is_overloaded({1, 1.7, 1.7}));
+  EXPECT_TRUE(is_overloaded({1, 1.8, 1.8}));
+  EXPECT_TRUE(is_overloaded({1.3, 1.3, 1.3}));
+}
+
 }  // namespace
 }  // namespace waybill::config
