@@ -53,7 +53,6 @@ async function runLoops(runOperation, seconds) {
 async function measureWorkload({ pids, routerPids }, runOperation) {
   const readCpuTimesMs = () =>
     [pids, routerPids].map((each) => readThreads(each).reduce((sum, { cpuMs }) => sum + cpuMs, 0));
-  await runLoops(runOperation, Number(options.seconds) / 5);
   const startTimesMs = readCpuTimesMs();
   const operationCount = await runLoops(runOperation, Number(options.seconds));
   return readCpuTimesMs().map((ms, index) => (1000 * (ms - startTimesMs[index])) / operationCount);
@@ -79,8 +78,13 @@ async function measureSize(clusters, documentBytes) {
   for (const [name, runOperation] of selectedWorkloads) {
     const row = binaries.map(() => /** @type {number[][]} */ ([]));
     samples.set(`${name}, ${documentBytes} B`, row);
+    // The driver gets faster while it is compiled, and its rate affects the servers' cost.
+    for (const { parcels } of systems) {
+      await runLoops(() => runOperation(parcels), Number(options.seconds) / 2);
+    }
     for (let round = 0; round < Number(options.rounds); round++) {
-      for (const [index, system] of systems.entries()) {
+      const entries = [...systems.entries()];
+      for (const [index, system] of round % 2 === 0 ? entries : entries.toReversed()) {
         row[index].push(await measureWorkload(system, () => runOperation(system.parcels)));
       }
     }
