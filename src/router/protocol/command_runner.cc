@@ -260,7 +260,7 @@ void CommandRunner::prefetch_messages() const {
   prefetch_line(name_buffer_.data());
   const messages::GetRequest& request = storage_.messages.get_request;
   prefetch_bytes(&request.header(), sizeof(messages::RequestHeader));
-  prefetch_line(request.keys().data());
+  prefetch_line(static_cast<const void*>(request.keys().data()));
 }
 
 Progress CommandRunner::start_command(ConnectionState& connection, const wire::Message& message,

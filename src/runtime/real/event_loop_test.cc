@@ -58,7 +58,8 @@ TEST(EventLoopTest, ReadsOtherStreamsBeforeABacklogOfBulkStreams) {
 Task<> send_last_input(Runtime& runtime, std::size_t byte_count, bool should_close) {
   Streams senders;
   Streams receivers;
-  co_await connect_streams(runtime, 1, Channel::client, senders, receivers);
+  // A client's output would be sent no faster than it is read.
+  co_await connect_streams(runtime, 1, Channel::internal, senders, receivers);
   BufferedStream& receiver = *receivers.front();
   senders.front()->write("a");
   EXPECT_TRUE((co_await receiver.read_at_least(1)).ok());
