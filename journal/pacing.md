@@ -100,3 +100,31 @@ The last should gain more with 60 shards, which I could not measure. A read's he
 It remains a message of its own, because a pull [waits for the follower's sync](leases.md#without-leases).
 
 [shared_cpus.md](shared_cpus.md), [io_uring.md](io_uring.md) and [tls_records.md](tls_records.md) have the other options.
+
+## Other periods
+
+One cluster on a quiet 32-core guest read its periods from a file, and ran each variant for 5 s. The hypervisor withheld up to 2.3 CPUs in the runs marked with an asterisk.
+
+A member's tick that is shorter than its router's lets nearly every reply catch the router's next tick, so I expected longer router ticks without more latency, and 5 µs less.
+
+| Router's tick, member's tick, ms | Router slice: µs; read p50 / p99, ms | Shard slice: primaries and followers, µs; read p50 / p99, ms |
+|---|---|---|
+| **2, 3** | 48.8\*, 43.6; 4.7 / 7.0 | 38.1\*, 42.0\*; 5.2 / 9.2 |
+| 2.5, 1.7 | 42.4; 4.5 / 8.4 | 46.3\*; 4.7 / 8.6 |
+| 2.8, 2 | 42.0; 5.0 / 7.7 | 40.4; 4.8 / 8.7 |
+| 3, 2.2 | 42.0; 5.3 / 7.9 | 41.3\*; 5.2 / 9.6 |
+
+The latency behaved as expected, but routers gained only 1.6 µs, and members may lose as much. The periods stay.
+
+| 3 shards and 6 routers at 187,500/s: router's tick, member's tick, commit interval, ms | All nodes, µs | Routers | Read p50 / p99, ms |
+|---|---|---|---|
+| 0.5, 0.5, 1.8, as 16 requests per tick gave | 54.0\*, 62.7\* | 29.5, 29.9 | Overloaded in both |
+| 0.5, 0.5, 8 | 54.9\* | 28.8 | 5.0 / 59 |
+| 1, 1, 8 | 56.3\*, 51.4 | 29.5, 24.7 | 10.5 / 68, and 4.4 / 8.2 |
+| 1.5, 1.5, 10.5 | 50.6 | 26.9 | 7.4 / 110 |
+| 2, 1.3, 10.5 | 48.5 | 25.8 | 7.0 / 25 |
+
+Six routers at 30 µs are saturated at this rate. Only ticks of 1 ms met the targets, once, so a router's tick is now at least a third of the period. The commit interval made no visible difference, and still follows the tick.
+
+With the routers' pacing forced, since 200 routers with 375 requests/s each are not paced, one shard served 75,000 operations/s with a read p99 of 8.7 ms and a write p99 of 14.1, and one key 150,000 reads/s with 7.7 ms. Both had the default periods.
+So the [earlier misses](io_threads.md#results) were due to the pings. Twice the commit interval saved 1.7 µs of 34.5, and raised the read p99 to 10.9 ms.

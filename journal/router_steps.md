@@ -89,3 +89,33 @@ and the p99 from 7.6 to 10.6, so they were not taken.
 Of 38 µs in the paired profile, sending takes 15.6, receiving 3.1, epoll 2.2 and the entry to the kernel 1.4. Of the 15.4 µs of user time, the 60 hottest instructions have a third,
 nearly all at a first load of a shard's, a connection's or a buffer's memory. The rest is spread over 2,000 addresses. Fewer
 [wake-ups](reply_polling.md#one-poll-per-shorter-tick) gained nothing either.
+
+## Cold memory and repeated fields
+
+### Where the time was
+
+Paired runs as above, of 5 s each; equal builds differ by up to 4%. Doubling the tick from 2 to 4 ms lowered a router's cost from 46.4 to 37.5 µs, which means 135 µs per tick, half of it in the
+kernel. On the quiet guest a tick costs only about 45 µs ([ticks](pacing.md#other-periods)). Callgrind counted 18,500 instructions per operation, in 364 functions on 183 pages. Validating and parsing the command
+took 3,700 of them, mostly for the session, the cluster time and the other fields that hardly change. The 70 hottest addresses, nearly all first loads, had 14% of the samples.
+
+| Change | Gain by itself, µs of about 31 | Kept |
+|---|---|---|
+| Prefetch lists. A call lists what its caller will use, and the loop loads that before `recv`. Each shard has a list of its client, member, connection and stream. | 1.2 | Yes |
+| `TrailerCache`: the shared fields at a command's end are compared with those of an earlier command | 1.3 | Yes |
+| Sockets are edge-triggered while they have no unfinished transfer, so that epoll does not poll each a second time after the sleep | 0.7 | Yes |
+| The three together, against the commit before | 2.3; before 3 shards at 31,250 operations/s, 11.1 to 9.8 | |
+| `syscall` instead of the C library's `send` and `recv`, which make two atomic updates | None: 1.2 and -1.0. The updates only wait for earlier stores. | No |
+| The 364 functions next to one another, by LLD's ordering file | 1.9 and 0.9 | No |
+| A follower read's first attempt without a coroutine | 1.2 of a follower read's 29.4; 1.7 of its user time | Yes |
+| The keys of an `$in` in the owner index instead of the tree of ranges | About 45 µs of user time per command of 15 keys, which costs about 300 | Yes |
+| Calls of a command with less than 1 ms of CPU time travel as point work | None on the router: -1.0 with `$in`, 1.3 with batches | No |
+
+I had expected 3 µs from the prefetches alone. The misses left the profile, but the prefetch instructions now have 2% of it, and the rest of the user time is at the first instructions of functions.
+
+A second path for reads, with neither a context nor a dispatcher, would need an estimated 3,500 instructions and save about 4 µs more. It would repeat admission, health and metrics, and a call that it
+had to hand over to the general path would be sent twice just when the shard is slow. It was not built.
+
+### The default build stays unoptimized
+
+The package's PGO, LTO and BOLT gain 11% on routers. `make build` would have to compile everything twice and run a cluster, or keep a profile or an ordering file in the repository, which every
+change of a hot function outdates. A comparison with an earlier release, built the same way, would not change either.

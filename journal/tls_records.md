@@ -28,7 +28,7 @@ One profile of 3 [paced](pacing.md) shards and 10 routers at 37,500 operations/s
 
 At the real fan-out nothing shares a record, and each session's state is cold. There TLS added about 28 µs to a router's 42, far more than the profile above
 suggests. So `TlsRecords` now protects the records of TLS 1.3, as kernel TLS would. OpenSSL still does the handshake, the ciphers, HMAC and all of TLS 1.2. The
-layer has framing, nonces, key updates, alerts and the skipping of session tickets, in about 300 lines. It sends no alerts. The traffic secrets come
+layer has framing, nonces, key updates, alerts and the skipping of session tickets, in about 300 lines. The traffic secrets come
 from the key log callback, which is OpenSSL 3.0's only interface to them, and the `SSL` object is freed after the handshake.
 
 | Router before 60 shards, with TLS and logins, one run on a quiet 32-core guest | µs per operation |
@@ -43,3 +43,21 @@ TLS still took about 7 µs of user time: 3 in AES-GCM, and 2 in the look-ups of 
 `security/tls_test.cc` runs the layer against OpenSSL's, in both roles and with each suite. My first version returned at most 64 KiB per read, although more had arrived. A stream
 recognizes a large transfer by the size of its reads, so by my reading a paced router would have advanced one only once per tick. It also ignored the `max_fragment_length` extension, so a client that
 used it failed on long replies. Such a connection now keeps OpenSSL's records.
+
+## A review against RFC 8446
+
+The layer had had three bugs, so I compared it with sections 4.6.3, 5 and 6. `tls_records_test.cc` and `tls_records_fuzzer.cc` use a second implementation of the record protection, which also seals what OpenSSL never would.
+
+| Rule | Finding |
+|---|---|
+| Record and padding sizes, empty and fragmented handshake messages, no other record within a message, no message across a key change | Held |
+| A key protects at most 2^24 records | Held, but had no test. The limit is now a parameter. |
+| A violation ends the connection with an alert | The connection ended, without the alert. It is now sent unless other output is waiting. |
+| Records without application data | Had no limit. One read of 64 KiB can hold 2,400 key updates of three HMACs each, before any login. More than 32 in a row now end the connection. |
+| `close_notify` before closing | Not sent, as before with OpenSSL's records. Every message states its length. |
+| The kernel must not encrypt with the same key | The fix had no test. One now loads a system configuration with `Options = KTLS`, and fails without the fix. |
+
+The fuzzer found nothing in 54,000 runs. It finds at once a layer that keeps its key after announcing an update, and one that ignores padding.
+
+In a paired profile with TLS, a router had 7 µs more user time: 2.5 in AES-GCM, 1.5 in first loads of OpenSSL's cipher contexts, and 1 in its look-ups of parameters. Calling the provider's
+functions directly would avoid the last two. That was not built, since it would add to the security-critical code that is ours.
