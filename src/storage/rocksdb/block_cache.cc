@@ -9,6 +9,8 @@ using rocksdb::Slice;
 
 // Index and filter blocks have priority, because the value cache holds the hot documents.
 constexpr double high_priority_share = 0.9;
+// See block_boundaries.cc.
+constexpr std::size_t max_small_block_bytes = 8 * 1024;
 
 // RocksDB 7.8 has no public wrapper class, so all but Insert only forward.
 class BlockCache final : public rocksdb::Cache {
@@ -24,7 +26,10 @@ class BlockCache final : public rocksdb::Cache {
                          Handle** handle, Priority priority) override {
     rocksdb::Status status = target_->Insert(key, value, charge, deleter, handle, priority);
     // An erased entry lives until its handle is released.
-    if (TransientBlockScope::is_set() && priority != Priority::HIGH) target_->Erase(key);
+    const bool is_transient =
+        TransientBlockScope::is_set() ||
+        (TransientLargeBlockScope::is_set() && charge > max_small_block_bytes);
+    if (is_transient && priority != Priority::HIGH) target_->Erase(key);
     return status;
   }
 

@@ -13,8 +13,10 @@ namespace waybill::storage {
 // and do not stay in the block cache. Index and filter blocks stay. ReadOptions::fill_cache cannot
 // express this, and block_read_monitor.h needs it to be true.
 using TransientBlockScope = ScopedFlag<struct TransientBlockTag>;
+// The same, but only for blocks of documents. One of pointers serves a hundred keys in less memory.
+using TransientLargeBlockScope = ScopedFlag<struct TransientLargeBlockTag>;
 
-// Returns an LRU cache that honors TransientBlockScope.
+// Returns an LRU cache that honors those flags.
 std::shared_ptr<rocksdb::Cache> make_block_cache(std::uint64_t capacity_bytes);
 
 }  // namespace waybill::storage

@@ -269,7 +269,7 @@ class RocksDbSnapshot final : public EngineSnapshot {
 
  private:
   Result<Value> look_up_key(std::string_view key, ReadMode mode, CachePolicy policy) const {
-    const TransientBlockScope block_scope(policy == CachePolicy::bypass);
+    const TransientLargeBlockScope block_scope(policy == CachePolicy::bypass);
     const NonblockingReadScope scope(mode == ReadMode::memory_only);
     rocksdb::PinnableSlice value;
     const rocksdb::Status status =
