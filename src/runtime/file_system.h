@@ -57,6 +57,8 @@ class File {
   virtual Result<std::string> read_at(std::uint64_t offset, std::size_t size) = 0;
   // Fills `target` if the page cache has all its bytes. Does not block, and reports no error.
   virtual bool read_from_cache(std::uint64_t offset, std::span<char> target) = 0;
+  // Starts to load those bytes into the page cache, and does not wait for them.
+  virtual void start_read(std::uint64_t /*offset*/, std::size_t /*size*/) {}
   // Until sync() succeeds, a power loss may drop or tear the write.
   virtual Status write_at(std::uint64_t offset, std::string_view bytes) = 0;
   // Waits for the disk writes that the previous call started, and starts those of the bytes written

@@ -206,6 +206,10 @@ bool PosixFile::read_from_cache(std::uint64_t offset, std::span<char> target) {
          ssize_t(target.size());
 }
 
+void PosixFile::start_read(std::uint64_t offset, std::size_t size) {
+  ::posix_fadvise(descriptor_.get(), off_t(offset), off_t(size), POSIX_FADV_WILLNEED);
+}
+
 Status PosixFile::start_sync() {
   constexpr unsigned flags = SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE;
   if (::sync_file_range(descriptor_.get(), 0, 0, flags) == 0 || errno == ENOSYS) return {};

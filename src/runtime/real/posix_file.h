@@ -17,6 +17,7 @@ class PosixFile final : public File {
 
   Result<std::string> read_at(std::uint64_t offset, std::size_t size) override;
   bool read_from_cache(std::uint64_t offset, std::span<char> target) override;
+  void start_read(std::uint64_t offset, std::size_t size) override;
   Status write_at(std::uint64_t offset, std::string_view bytes) override;
   Status start_sync() override;
   Status sync() override;

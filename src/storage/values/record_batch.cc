@@ -12,6 +12,8 @@ namespace {
 constexpr std::uint32_t max_gap_bytes = 4 * kibibyte;
 // Of all reads of one batch.
 constexpr std::uint64_t max_readahead_bytes = mebibyte;
+// With which a long scan begins in a merged file.
+constexpr std::uint32_t dense_readahead_bytes = 32 * kibibyte;
 // The readahead of all files may take this part of the page cache.
 constexpr std::uint64_t page_cache_divisor = 4;
 // That of a batch of point reads.
@@ -51,15 +53,16 @@ void add_readahead(const ValueState& state, std::span<Extent> extents, bool is_s
   std::uint64_t remaining_bytes = max_readahead_bytes;
   for (Extent& extent : extents) {
     const bool is_dense = is_streaming && extent.file->tier == FileTier::merged;
-    const std::optional<std::uint32_t> byte_count = extent.file->get_readahead().record_read(
+    const std::optional<ScanReadahead::Window> window = extent.file->get_readahead().record_read(
         extent.offset, extent.end,
-        {.initial_bytes = is_dense ? ScanReadahead::max_bytes / 2 : 0,
+        {.initial_bytes = is_dense ? dense_readahead_bytes : 0,
          .limit_bytes = std::uint32_t(std::min<std::uint64_t>(
              {ScanReadahead::max_bytes, file_share_bytes, remaining_bytes}))});
-    if (!byte_count) continue;
+    if (!window) continue;
     extent.has_readahead = true;
-    extent.end = std::min(extent.end + *byte_count, extent.file->file_bytes);
-    remaining_bytes -= *byte_count;
+    if (window->size == 0) continue;
+    extent.file->find_open_file()->start_read(window->offset, window->size);
+    remaining_bytes -= std::min<std::uint64_t>(remaining_bytes, window->size);
   }
 }
 

@@ -16,7 +16,7 @@ class ScanReadahead {
  public:
   // Less is not worth filling the page cache for.
   static constexpr std::uint32_t min_bytes = 8 * kibibyte;
-  static constexpr std::uint32_t max_bytes = 64 * kibibyte;
+  static constexpr std::uint32_t max_bytes = 512 * kibibyte;
 
   struct Bounds {
     // What the first read may add, before anything shows that the scan is long.
@@ -24,9 +24,16 @@ class ScanReadahead {
     std::uint32_t limit_bytes = max_bytes;
   };
 
+  // The bytes to start loading. Possibly none.
+  struct Window {
+    std::uint32_t offset = 0;
+    std::uint32_t size = 0;
+  };
+
   // Returns nullopt if the read of [offset, end) needs no page cache. Otherwise the read should go
-  // through the page cache, and continue for that many further bytes.
-  std::optional<std::uint32_t> record_read(std::uint32_t offset, std::uint32_t end, Bounds bounds) {
+  // through the page cache. The next window is due when half of the last has been read, so that the
+  // scan does not wait for it.
+  std::optional<Window> record_read(std::uint32_t offset, std::uint32_t end, Bounds bounds) {
     const std::uint64_t previous_end = end_.exchange(end, order);
     const std::uint32_t begin = begin_.load(order);
     const bool continues_scan = offset >= begin && offset <= previous_end + max_gap_bytes &&
@@ -35,13 +42,16 @@ class ScanReadahead {
       begin_.store(offset, order);
       cached_end_.store(0, order);
     }
-    if (end <= cached_end_.load(order)) return 0;
+    const std::uint32_t cached_end = cached_end_.load(order);
     const std::uint32_t scanned_bytes = continues_scan ? offset - begin : 0;
     const std::uint32_t byte_count =
         std::min(std::max(scanned_bytes, bounds.initial_bytes), bounds.limit_bytes);
-    if (byte_count < min_bytes || end - offset >= max_bytes / 2) return std::nullopt;
+    if (byte_count < min_bytes || end + byte_count / 2 <= cached_end) {
+      return end <= cached_end ? std::optional(Window()) : std::nullopt;
+    }
     cached_end_.store(end + byte_count, order);
-    return byte_count;
+    const std::uint32_t window_offset = std::max(offset, cached_end);
+    return Window{window_offset, end + byte_count - window_offset};
   }
 
  private:

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <utility>
+
 namespace waybill::storage {
 namespace {
 
@@ -10,10 +12,14 @@ constexpr std::uint32_t record_bytes = 1000;
 TEST(ScanReadaheadTest, ALongScanMakesFewRequestsAndWastesLessThanItReads) {
   ScanReadahead readahead;
   int request_count = 0;
+  bool has_window = false;
   for (std::uint32_t offset = 0; offset < 1000 * record_bytes; offset += record_bytes) {
-    const auto byte_count = readahead.record_read(offset, offset + record_bytes, {});
-    request_count += byte_count == 0 ? 0 : 1;
-    EXPECT_LE(byte_count.value_or(0), offset);
+    const auto window = readahead.record_read(offset, offset + record_bytes, {});
+    request_count += window && window->size == 0 ? 0 : 1;
+    if (!window || window->size == 0) continue;
+    EXPECT_LE(window->offset + window->size, 2 * offset + record_bytes);
+    // Only the first window has bytes that the scan needs at once.
+    EXPECT_EQ(window->offset > offset, std::exchange(has_window, true));
   }
   EXPECT_LE(request_count, 30);
 }
