@@ -99,6 +99,11 @@ struct EngineBatch {
   std::deque<std::string> buffers{};
   // Of some entries that have a value, in their order. An engine may ignore them.
   std::vector<Copies> copies{};
+  // If set, it gets the LZ4 block of each value that the engine compresses. `dictionary` may be
+  // null.
+  std::function<void(std::size_t entry_index, std::string block,
+                     std::shared_ptr<const std::string> dictionary)>
+      observe_block{};
 };
 
 struct EngineFile {

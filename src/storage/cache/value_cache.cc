@@ -73,7 +73,7 @@ std::optional<Value> ValueCache::find(std::string_view key) {
 
 Value ValueCache::get_value(const Entry& entry) const {
   if (entry.original_size == 0) return entry.value;
-  return compressor_.decompress(*entry.value, entry.original_size);
+  return decompress_value(entry.value, entry.original_size);
 }
 
 bool ValueCache::contains(std::string_view key) const {
@@ -87,7 +87,7 @@ Memtable::Hint ValueCache::find_hint(std::string_view key) const {
   return entry == nullptr || invalidations_->cover_entry(*entry) ? Memtable::Hint() : entry->hint;
 }
 
-Memtable::Hint& ValueCache::put(std::string_view key, Value value) {
+Memtable::Hint& ValueCache::put(std::string_view key, Value value, bool awaits_block) {
   evict_entries(get_entry_bytes(key, value));
   const std::uint64_t hash = compute_checksum(key);
   Table& table = get_table(hash);
@@ -108,7 +108,7 @@ Memtable::Hint& ValueCache::put(std::string_view key, Value value) {
   } else {
     // The caller passes the hint to Memtable::put next. A prefetch of a freed record is harmless.
     if (entry->hint.record != nullptr) prefetch_bytes(entry->hint.record, sizeof(MemtableRecord));
-    if (std::exchange(entry->original_size, 0) > 0) {
+    if (std::exchange(entry->original_size, 0) > 0 && !awaits_block) {
       // The end of its probation compresses the new value, long before the main queue would.
       move_to_queue(*entry, true);
       entry->use_count = 1;
@@ -116,11 +116,19 @@ Memtable::Hint& ValueCache::put(std::string_view key, Value value) {
     subtract_entry_bytes(*entry);
   }
   entry->value.swap(value);
-  entry->was_compression_tried = false;
+  entry->was_compression_tried = awaits_block;
   add_entry_bytes(*entry);
   entry->epoch = invalidations_->epoch;
   entry->put_number = ++put_count_;
   return entry->hint;
+}
+
+void ValueCache::adopt_block(std::string_view key, std::string_view original, Value compressed) {
+  const std::uint64_t hash = compute_checksum(key);
+  Entry* entry = get_table(hash).find_entry({key, hash});
+  if (entry == nullptr || !entry->value || entry->value->data() != original.data()) return;
+  entry->was_compression_tried = entry->use_count < max_use_count;
+  if (entry->was_compression_tried) set_compressed_value(*entry, std::move(compressed));
 }
 
 void ValueCache::queue_prefetch(std::string_view key, PrefetchTarget target) {
@@ -271,13 +279,16 @@ void ValueCache::move_to_queue(Entry& entry, bool is_on_probation) {
 
 void ValueCache::compress_entry(Entry& entry) {
   if (!entry.value || std::exchange(entry.was_compression_tried, true)) return;
-  Value value = compressor_.compress(*entry.value);
-  if (!value) return;
+  if (Value value = compressor_.compress(*entry.value))
+    set_compressed_value(entry, std::move(value));
+}
+
+void ValueCache::set_compressed_value(Entry& entry, Value compressed) {
   subtract_entry_bytes(entry);
   {
     const std::scoped_lock lock(get_table(entry.hash).mutex);
     entry.original_size = std::uint16_t(entry.value->size());
-    entry.value.swap(value);
+    entry.value.swap(compressed);
   }
   add_entry_bytes(entry);
 }

@@ -61,7 +61,11 @@ class ValueCache {
   // Returns the key's hint, which is empty without a valid entry. Does not count as a use.
   Memtable::Hint find_hint(std::string_view key) const;
   // Returns the hint that is stored with the key; the reference is valid until the next call.
-  Memtable::Hint& put(std::string_view key, Value value);
+  // With `awaits_block`, the cache leaves the value's compression to adopt_block.
+  Memtable::Hint& put(std::string_view key, Value value, bool awaits_block = false);
+  // Replaces the key's value with `compressed`, a result of make_compressed_value, if its bytes are
+  // those at the address of `original` and it is not used all the time.
+  void adopt_block(std::string_view key, std::string_view original, Value compressed);
   void invalidate_key(std::string_view key);
   void invalidate_range(KeyRange range);
 
@@ -161,6 +165,7 @@ class ValueCache {
   Value get_value(const Entry& entry) const;
   void move_to_queue(Entry& entry, bool is_on_probation);
   void compress_entry(Entry& entry);
+  void set_compressed_value(Entry& entry, Value compressed);
   void erase_entry(Entry& entry);
   void evict_entries(std::uint64_t required_bytes);
 

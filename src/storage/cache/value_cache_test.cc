@@ -88,6 +88,25 @@ TEST(ValueCacheTest, HoldsMoreUsedValuesThanFitUncompressedAndReturnsTheirNewest
   EXPECT_EQ(cache.get_byte_count(), 0);
 }
 
+TEST(ValueCacheTest, AdoptsTheBlockOfTheCurrentValueOnly) {
+  const auto dictionary = std::make_shared<const std::string>(make_similar_value(0, 0));
+  const auto compress_value = [&](const Value& value) {
+    std::string block(Lz4Encoder::bound_compressed_bytes(value->size()), '\0');
+    block.resize(Lz4Encoder(*dictionary).compress_value(*value, block.data()));
+    return make_compressed_value(std::move(block), dictionary, value->size());
+  };
+  ValueCache cache(mebibyte, 1);
+  const Value old_value = make_value(make_similar_value(1, 1));
+  const Value new_value = make_value(make_similar_value(1, 2));
+  cache.put("key", old_value, /*awaits_block=*/true);
+  cache.put("key", new_value, /*awaits_block=*/true);
+  cache.adopt_block("key", *old_value, compress_value(old_value));
+  EXPECT_EQ(cache.find("key").value(), new_value);
+  cache.adopt_block("key", *new_value, compress_value(new_value));
+  EXPECT_LT(cache.get_byte_count(), new_value->size());
+  EXPECT_EQ(*cache.find("key").value(), *new_value);
+}
+
 TEST(ValueCacheTest, KeepsIncompressibleAndAbsentValuesAsTheyAre) {
   ValueCache cache(mebibyte, 1);
   std::mt19937 random(1);

@@ -10,6 +10,12 @@
 
 namespace waybill::storage {
 
+// Returns `block` as a value for decompress_value, or null if it saves less than a quarter of
+// `value_bytes` or those are outside the bounds of ValueCompressor. `dictionary` may be null.
+Value make_compressed_value(std::string block, std::shared_ptr<const std::string> dictionary,
+                            std::size_t value_bytes);
+Value decompress_value(const Value& compressed, std::size_t value_bytes);
+
 // Compresses single values in memory with LZ4. One document has little repetition of its own, so
 // the first values become a dictionary for all later ones. See journal/cache_split.md.
 class ValueCompressor {
@@ -18,15 +24,12 @@ class ValueCompressor {
   static constexpr std::size_t min_value_bytes = 256;
   static constexpr std::size_t max_value_bytes = 16 * 1024;
 
-  // Returns null if the size is outside the bounds above, if compression saves less than a quarter,
-  // or if the value went into the dictionary. For one thread.
+  // As make_compressed_value, but also null if the value went into the dictionary. For one thread.
   Value compress(std::string_view value);
-  // `bytes` is the result of compress for a value of `size` bytes. For any thread.
-  Value decompress(std::string_view bytes, std::size_t size) const;
 
  private:
   // Constant once encoder_ exists.
-  std::string dictionary_;
+  std::shared_ptr<std::string> dictionary_ = std::make_shared<std::string>();
   std::optional<Lz4Encoder> encoder_;
 };
 

@@ -209,7 +209,9 @@ void Store::apply_mutation(WriteBatch::KeyMutation& mutation) {
     memtable.put(key, std::move(value), {});
   } else if (!is_standby_ || cache_.contains(key) ||
              ++standby_put_count_ % options_.standby_cache_interval == 0) {
-    Memtable::Hint& hint = cache_.put(key, value);
+    const bool awaits_block =
+        caches_written_blocks_ && value && value->size() >= options_.min_file_value_bytes;
+    Memtable::Hint& hint = cache_.put(key, value, awaits_block);
     hint = memtable.put(key, std::move(value), hint);
   } else {
     const std::uint64_t overwrite_count = memtable.get_overwrite_count();
@@ -516,6 +518,8 @@ void Store::freeze_active_memtable() {
        .is_read_expected = !is_standby_ && (was_opened_with_data_ || cache_.has_evicted())}};
   write_back_->chunk_bytes = options_.value_chunk_bytes;
   write_back_->enables_value_files = may_enable_value_files();
+  caches_written_blocks_ = write_back_->enables_value_files && cache_.has_evicted();
+  write_back_->returns_blocks = caches_written_blocks_;
   write_back_->deltas = std::make_shared<DeltaTracker>(std::exchange(deltas_, {}));
   write_back_->progress_time = now;
 }
@@ -534,10 +538,24 @@ Result<Store::WrittenMemtable> Store::write_memtable(const std::shared_ptr<Value
   const std::string metadata = encode_metadata(write_back.position, engine->has_enabled_files());
   batch.entries.insert(batch.entries.begin(), {{}, metadata});
   write_back.deltas->add_copies(batch);
+  std::vector<WrittenBlock> blocks;
+  if (write_back.returns_blocks) {
+    batch.observe_block = [&, entry_count = batch.entries.size()](
+                              std::size_t entry_index, std::string block,
+                              std::shared_ptr<const std::string> dictionary) {
+      // Later entries are chunks.
+      if (entry_index >= entry_count) return;
+      const EngineBatch::Entry& entry = batch.entries[entry_index];
+      Value compressed =
+          make_compressed_value(std::move(block), std::move(dictionary), entry.value->size());
+      if (compressed) blocks.push_back({entry.key, *entry.value, std::move(compressed)});
+    };
+  }
   progress.is_computing = false;
   RETURN_IF_ERROR(chunked_values.write_batch(*engine, batch, write_back.chunk_bytes));
   progress.is_computing = true;
-  return WrittenMemtable{scan_cache.apply_batch(batch), create_owning_snapshot(engine)};
+  return WrittenMemtable{scan_cache.apply_batch(batch), create_owning_snapshot(engine),
+                         std::move(blocks)};
 }
 
 // Repeats a failed write-back, and otherwise freezes the active memtable first.
@@ -578,8 +596,22 @@ Task<Status> Store::write_frozen_memtable() {
     base.reset();
   };
   retire_frozen_memtable(std::move(written->base), written->version);
+  co_await cache_blocks(written->blocks);
   co_await run_in_background(runtime_, ThreadPool::storage, std::move(free_memtable));
   co_return Status();
+}
+
+// Compressing a value costs twenty times as much as this.
+Task<> Store::cache_blocks(std::span<WrittenBlock> blocks) {
+  while (!blocks.empty()) {
+    const std::span slice = blocks.first(std::min(blocks.size(), prefetched_mutation_count));
+    for (const WrittenBlock& block : slice) cache_.queue_prefetch(block.key, PrefetchTarget::entry);
+    cache_.run_prefetches();
+    for (auto& [key, original, compressed] : slice)
+      cache_.adopt_block(key, original, std::move(compressed));
+    blocks = blocks.subspan(slice.size());
+    co_await yield_if_needed(runtime_);
+  }
 }
 
 void Store::retire_frozen_memtable(std::shared_ptr<const EngineSnapshot> base,

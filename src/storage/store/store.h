@@ -228,9 +228,16 @@ class Store {
     // The job is in a phase that needs no disk.
     std::atomic<bool> is_computing = false;
   };
+  // The compressed form of a value that a write-back has stored. The views are of its memtable.
+  struct WrittenBlock {
+    std::string_view key;
+    std::string_view original;
+    Value compressed;
+  };
   struct WrittenMemtable {
     ScanCache::Version version;
     std::shared_ptr<const EngineSnapshot> base;
+    std::vector<WrittenBlock> blocks;
   };
   struct WriteBack {
     AppliedPosition position;
@@ -238,6 +245,7 @@ class Store {
     WriteHints hints;
     std::size_t chunk_bytes = 0;
     bool enables_value_files = false;
+    bool returns_blocks = false;
     std::shared_ptr<const DeltaTracker> deltas{};
     std::shared_ptr<WriteProgress> progress = std::make_shared<WriteProgress>();
     // When measure_write_back_hang last saw progress.
@@ -280,6 +288,7 @@ class Store {
                                                 ChunkedValues& chunked_values,
                                                 ScanCache& scan_cache, const Memtable& memtable,
                                                 const WriteBack& write_back);
+  Task<> cache_blocks(std::span<WrittenBlock> blocks);
   void retire_frozen_memtable(std::shared_ptr<const EngineSnapshot> base,
                               ScanCache::Version version);
 
@@ -328,6 +337,8 @@ class Store {
   std::uint64_t standby_put_count_ = 0;
   // Of the last batch with a mutation.
   bool is_standby_ = false;
+  // The value cache is full, and gets the blocks that write-backs compress.
+  bool caches_written_blocks_ = false;
   // After a restart or an install, the engine has values that the value cache has never held.
   bool was_opened_with_data_ = false;
   MonotonicTime write_back_deadline_ = no_deadline;

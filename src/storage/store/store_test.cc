@@ -38,6 +38,23 @@ TEST(StoreTest, MatchesModelAndRecoversToAnAppliedIndexAfterPowerLoss) {
   }
 }
 
+TEST(StoreTest, AFullCacheKeepsTheBlocksOfWriteBacks) {
+  World world(1);
+  SimulatedRuntime runtime(world, "host");
+  const auto store = open_memory_store(runtime, "/data", {.cache_bytes = mebibyte});
+  const auto make_text = [](int number) { return fmt::format("{:2000}", number); };
+  constexpr int key_count = 3000;
+  for (int number = 0; number < key_count; ++number) {
+    put_value(*store, std::to_string(number), make_text(number));
+    if (number % 20 == 0) ASSERT_TRUE(runtime.run_task(store->flush()).ok());
+  }
+  // Fewer than 400 would fit uncompressed, and the cache itself compresses only what has been read.
+  EXPECT_TRUE(store->has_cache_entry(std::to_string(key_count - 1000)));
+  for (int number = key_count - 1; number >= 0; --number) {
+    ASSERT_EQ(**runtime.run_task(store->get(std::to_string(number))), make_text(number));
+  }
+}
+
 TEST(StoreTest, RemovalOfACheckpointPacesOnlyItsReplacedFiles) {
   World world(1);
   SimulatedRuntime runtime(world, "host");

@@ -1,6 +1,7 @@
 #include "storage/values/dictionary.h"
 
 #include <algorithm>
+#include <map>
 #include <ranges>
 #include <vector>
 
@@ -8,6 +9,8 @@ namespace waybill::storage {
 namespace {
 
 constexpr std::uint64_t replacement_divisor = 4;
+// In file numbers per listed file.
+constexpr std::uint64_t max_age_ratio = 16;
 // Fewer bytes than this multiple of a dictionary save less than it takes.
 constexpr std::size_t min_input_ratio = 8;
 constexpr std::size_t min_sampled_value_count = 8;
@@ -20,6 +23,10 @@ bool is_due_for_replacement(const Catalog& catalog, const Dictionary& dictionary
     if (file->get_dictionary().get() == &dictionary) byte_count += file->file_bytes;
   }
   return byte_count >= catalog.sum_file_bytes() / replacement_divisor;
+}
+
+bool has_expired(const Catalog& catalog, const Dictionary& dictionary) {
+  return catalog.files.rbegin()->first - dictionary.number > max_age_ratio * catalog.files.size();
 }
 
 // A merged file may have come with the dictionary of another collection than the one being written.
@@ -72,15 +79,32 @@ std::size_t measure_compressed_bytes(std::string_view dictionary,
   return byte_count;
 }
 
+bool is_better(const Sample& sample, std::string_view other_dictionary) {
+  return double(measure_compressed_bytes(sample.dictionary, sample.test_values)) <
+         max_size_ratio * double(measure_compressed_bytes(other_dictionary, sample.test_values));
+}
+
 }  // namespace
+
+std::shared_ptr<const Dictionary> find_main_dictionary(const Catalog& catalog,
+                                                       std::span<const FileNumber> numbers) {
+  std::map<FileNumber, std::uint64_t> byte_counts;
+  std::shared_ptr<const Dictionary> main;
+  for (const FileNumber number : numbers) {
+    const ValueFile& file = *catalog.files.at(number);
+    const std::shared_ptr<const Dictionary>& dictionary = file.get_dictionary();
+    if (!dictionary) continue;
+    byte_counts[dictionary->number] += file.file_bytes;
+    if (!main || byte_counts[dictionary->number] > byte_counts[main->number]) main = dictionary;
+  }
+  return main;
+}
 
 std::string sample_dictionary(std::span<const std::string_view> values,
                               std::size_t dictionary_bytes) {
   if (dictionary_bytes < min_sampled_value_count || values.empty()) return {};
-  auto [bytes, test_values] = sample_values(values, sum_sizes(values), dictionary_bytes);
-  const bool is_useful = double(measure_compressed_bytes(bytes, test_values)) <
-                         max_size_ratio * double(measure_compressed_bytes("", test_values));
-  return is_useful ? std::move(bytes) : std::string();
+  Sample sample = sample_values(values, sum_sizes(values), dictionary_bytes);
+  return is_better(sample, "") ? std::move(sample.dictionary) : std::string();
 }
 
 std::shared_ptr<const Dictionary> intern_dictionary(ValueDirectory& directory,
@@ -103,6 +127,10 @@ std::shared_ptr<const Dictionary> choose_dictionary(ValueDirectory& directory,
       sum_sizes(values) < min_input_ratio * dictionary_bytes ||
       (current && !is_due_for_replacement(catalog, *current))) {
     return current;
+  }
+  if (current && !has_expired(catalog, *current)) {
+    const Sample sample = sample_values(values, sum_sizes(values), dictionary_bytes);
+    if (!is_better(sample, current->bytes)) return current;
   }
   std::string bytes = sample_dictionary(values, dictionary_bytes);
   if (bytes.empty()) return nullptr;

@@ -16,11 +16,16 @@ std::string sample_dictionary(std::span<const std::string_view> values,
 std::shared_ptr<const Dictionary> intern_dictionary(ValueDirectory& directory,
                                                     const Catalog& catalog, std::string_view bytes);
 
+// Returns the dictionary that most bytes of the files `numbers` use, or null.
+std::shared_ptr<const Dictionary> find_main_dictionary(const Catalog& catalog,
+                                                       std::span<const FileNumber> numbers);
+
 // Returns the dictionary with which to write `values`, or null: the newest of `catalog`, or a new
 // one from a sample of `values`.
 //
-// Files share dictionaries, because all of them stay in memory. One is replaced when its files have
-// a quarter of all bytes, so that it follows the data.
+// Files share dictionaries, because all of them stay in memory, and because a collection compresses
+// the records of a second one again. One is replaced once its files have a quarter of all bytes,
+// and either a new one is clearly better or the store has been rewritten several times.
 std::shared_ptr<const Dictionary> choose_dictionary(ValueDirectory& directory,
                                                     const Catalog& catalog,
                                                     std::span<const std::string_view> values);

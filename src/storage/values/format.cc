@@ -67,6 +67,11 @@ void append_compressed_record(std::string& target, const RecordAddress& address,
   store_header(std::span(target).subspan(start), address, value_bytes);
 }
 
+RecordContent get_record_content(std::string_view record) {
+  return {record.substr(record_header_bytes),
+          load_little_endian<std::uint32_t>(&record[checksum_bytes])};
+}
+
 Status verify_record(std::string_view record, const RecordAddress& address) {
   if (record.size() < record_header_bytes) return make_record_error(address, "it has no header");
   if (load_little_endian<std::uint64_t>(record.data()) !=
@@ -79,8 +84,7 @@ Status verify_record(std::string_view record, const RecordAddress& address) {
 Status decode_record(std::string_view record, const RecordAddress& address,
                      std::string_view dictionary, std::string& value) {
   RETURN_IF_ERROR(verify_record(record, address));
-  const std::string_view payload = record.substr(record_header_bytes);
-  const auto value_bytes = load_little_endian<std::uint32_t>(&record[checksum_bytes]);
+  const auto [payload, value_bytes] = get_record_content(record);
   if (payload.size() == value_bytes) {
     value = payload;
     return {};

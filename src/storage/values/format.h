@@ -75,6 +75,14 @@ void append_record(std::string& target, const RecordAddress& address, std::strin
 // `block` is the value, or its shorter LZ4 block.
 void append_compressed_record(std::string& target, const RecordAddress& address,
                               std::string_view block, std::uint32_t value_bytes);
+struct RecordContent {
+  // The value, or its shorter LZ4 block.
+  std::string_view block;
+  std::uint32_t value_bytes = 0;
+};
+
+// Requires a verified record.
+RecordContent get_record_content(std::string_view record);
 // These two fail with ErrorCode::corruption.
 Status verify_record(std::string_view record, const RecordAddress& address);
 Status decode_record(std::string_view record, const RecordAddress& address,

@@ -72,7 +72,10 @@ Status ValueFileEngine::start_relocation(SpacePressure pressure) {
   const bool may_convert = pressure == SpacePressure::none &&
                            (!conversion_.needs_compaction || compacted_end_ == conversion_.cursor);
   if (!victims.empty()) {
-    relocation_ = std::make_unique<Relocation>(directory_, std::move(victims), tier);
+    // An operator's request also removes the samples of deleted values from old dictionaries.
+    const bool keeps_dictionary = !estimator_.is_requested(victims.front());
+    relocation_ =
+        std::make_unique<Relocation>(directory_, std::move(victims), tier, keeps_dictionary);
     is_relocation_waiting_ = is_writing_deltas_;
   } else if (!conversion_.is_scan_finished() && may_convert) {
     relocation_ = std::make_unique<Relocation>(directory_, conversion_.cursor);

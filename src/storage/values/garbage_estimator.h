@@ -37,6 +37,7 @@ class GarbageEstimator {
   void record_failure(std::span<const FileNumber> numbers);
   // Makes the files up to `number` victims, however little garbage they have.
   void request_collection(FileNumber number) { last_requested_number_ = number; }
+  bool is_requested(FileNumber number) const { return number <= last_requested_number_; }
   // Call it about once a second.
   void advance_time() { ++time_; }
 

@@ -40,8 +40,12 @@ std::uint64_t Relocation::bound_memory_bytes(const ValueFileProperties& victim) 
   return victim.index_bytes + victim.record_count * key_overhead_bytes;
 }
 
-Relocation::Relocation(ValueDirectory& directory, std::vector<FileNumber> victims, FileTier tier)
-    : directory_(directory), victims_(std::move(victims)), tier_(tier) {
+Relocation::Relocation(ValueDirectory& directory, std::vector<FileNumber> victims, FileTier tier,
+                       bool keeps_dictionary)
+    : directory_(directory),
+      victims_(std::move(victims)),
+      tier_(tier),
+      keeps_dictionary_(keeps_dictionary) {
   CHECK(!victims_.empty());
   std::ranges::sort(victims_);
 }
@@ -104,6 +108,8 @@ void Relocation::start_copying(std::shared_ptr<const ValueState> state) {
   state_ = std::move(state);
   pointers_.resize(keys_.size());
   is_changed_.resize(keys_.size());
+  if (!dictionary_ && keeps_dictionary_)
+    dictionary_ = find_main_dictionary(state_->catalog, victims_);
   if (!dictionary_) dictionary_ = state_->catalog.find_newest_dictionary();
   writer_.emplace(directory_, ValueFileWriter::Options{.dictionary = dictionary_,
                                                        .tier = tier_,
@@ -148,6 +154,25 @@ Result<std::vector<Relocation::StoredValue>> Relocation::find_live_values() {
   return values;
 }
 
+// `record_index` is that of `stored` in `records`.
+Result<ValuePointer> Relocation::copy_record(RecordBatch& records, std::size_t record_index,
+                                             const StoredValue& stored) {
+  const std::string_view key = keys_[stored.key_index];
+  const std::string_view delta = ValuePointer::get_delta(*stored.bytes);
+  ASSIGN_OR_RETURN(const auto source, records.get_record(record_index));
+  const auto& [record, file] = source;
+  if (!delta.empty() || file->get_dictionary() != dictionary_) {
+    std::string value;
+    RETURN_IF_ERROR(records.decode_value(record_index, key, delta, value));
+    return writer_->add_value(key, value);
+  }
+  const std::uint32_t offset = state_->decode_pointer(*stored.bytes).value().offset;
+  RETURN_IF_ERROR(verify_record(record, {file->id, offset, key}));
+  const auto [block, value_bytes] = get_record_content(record);
+  const std::string_view dictionary = dictionary_ ? std::string_view(dictionary_->bytes) : "";
+  return writer_->add_value(key, block, {&dictionary, value_bytes});
+}
+
 Result<std::uint64_t> Relocation::copy_values() {
   CHECK(is_copying());
   ASSIGN_OR_RETURN(const std::vector<StoredValue> values, find_live_values());
@@ -159,15 +184,10 @@ Result<std::uint64_t> Relocation::copy_values() {
     records.read_records(/*is_direct=*/true);
   }
   std::uint64_t written_bytes = 0;
-  std::string decoded;
   for (std::size_t index = 0; index < values.size(); ++index) {
     const auto& [key_index, bytes] = values[index];
-    if (!cursor_) {
-      RETURN_IF_ERROR(
-          records.decode_value(index, keys_[key_index], ValuePointer::get_delta(*bytes), decoded));
-    }
-    ASSIGN_OR_RETURN(pointers_[key_index],
-                     writer_->add_value(keys_[key_index], cursor_ ? *bytes : decoded));
+    ASSIGN_OR_RETURN(pointers_[key_index], cursor_ ? writer_->add_value(keys_[key_index], *bytes)
+                                                   : copy_record(records, index, values[index]));
     written_bytes += pointers_[key_index].size;
   }
   if (next_key_index_ == keys_.size()) {

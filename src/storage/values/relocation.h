@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "storage/values/value_state.h"
+#include "storage/values/record_batch.h"
 
 namespace waybill::storage {
 
@@ -32,8 +32,10 @@ class Relocation {
 
   static std::uint64_t bound_memory_bytes(const ValueFileProperties& victim);
 
-  // Collects `victims` into files of `tier`.
-  Relocation(ValueDirectory& directory, std::vector<FileNumber> victims, FileTier tier);
+  // Collects `victims` into files of `tier`. With `keeps_dictionary` these have the dictionary of
+  // most victims, whose records are then copied without a second compression.
+  Relocation(ValueDirectory& directory, std::vector<FileNumber> victims, FileTier tier,
+             bool keeps_dictionary);
   // Converts keys from `cursor` on.
   Relocation(ValueDirectory& directory, std::string cursor);
 
@@ -69,11 +71,14 @@ class Relocation {
   Result<std::uint64_t> gather_unconverted_keys(const ValueState& state);
   // Looks up the next keys, and returns those whose values must be copied.
   Result<std::vector<StoredValue>> find_live_values();
+  Result<ValuePointer> copy_record(RecordBatch& records, std::size_t record_index,
+                                   const StoredValue& stored);
 
   ValueDirectory& directory_;
   // Sorted.
   std::vector<FileNumber> victims_;
   FileTier tier_ = FileTier::merged;
+  bool keeps_dictionary_ = false;
   std::optional<std::string> cursor_;
   bool is_gathering_ = true;
   std::uint64_t scanned_bytes_ = 0;

@@ -185,8 +185,16 @@ class ValueFileEngine::Commit {
     for (const EngineBatch::Entry& entry : batch.entries) {
       if (!is_separated(entry)) continue;
       ValueFileWriter& writer = writers.select_writer(entry.compression);
+      const bool is_observed = batch.observe_block && !entry.compression.is_compressed();
+      std::string block;
       ASSIGN_OR_RETURN(const ValuePointer pointer,
-                       writer.add_value(entry.key, *entry.value, entry.compression));
+                       writer.add_value(entry.key, *entry.value, entry.compression,
+                                        is_observed ? &block : nullptr));
+      if (is_observed) {
+        const std::shared_ptr<const Dictionary>& dictionary = writer.get_dictionary();
+        batch.observe_block(&entry - batch.entries.data(), std::move(block),
+                            {dictionary, dictionary ? &dictionary->bytes : nullptr});
+      }
       pointers_.push_back(pointer.encode(catalog_.pointer_tag));
       pacer.count_entry(entry);
     }

@@ -40,7 +40,8 @@ ValueFileWriter::ValueFileWriter(ValueDirectory& directory, Options options)
       encoder_(options_.dictionary ? std::string_view(options_.dictionary->bytes) : "") {}
 
 Result<ValuePointer> ValueFileWriter::add_value(std::string_view key, std::string_view value,
-                                                const Compression& compression) {
+                                                const Compression& compression,
+                                                std::string* block) {
   if (!file_) RETURN_IF_ERROR(start_file());
   ValuePointer pointer{.file_number = ids_.back().number,
                        .offset = get_offset(),
@@ -53,6 +54,8 @@ Result<ValuePointer> ValueFileWriter::add_value(std::string_view key, std::strin
     append_record(buffer_, address, value, encoder_);
   }
   pointer.size = get_offset() - pointer.offset;
+  if (block != nullptr)
+    *block = buffer_.substr(buffer_.size() - pointer.size + record_header_bytes);
   append_sized_key(index_, {key, pointer.size});
   const ValueFileOptions& limits = directory_.get_options();
   if (get_offset() >= limits.max_file_bytes || index_.size() >= limits.get_max_index_bytes()) {

@@ -31,9 +31,11 @@ class ValueFileWriter {
 
   ValueFileWriter(ValueDirectory& directory, Options options);
 
-  // Keys must ascend. A compressed value must have this writer's dictionary.
+  // Keys must ascend. A compressed value must have this writer's dictionary. If `block` is set, it
+  // gets a copy of what the record holds.
   Result<ValuePointer> add_value(std::string_view key, std::string_view value,
-                                 const Compression& compression = {});
+                                 const Compression& compression = {}, std::string* block = nullptr);
+  const std::shared_ptr<const Dictionary>& get_dictionary() const { return options_.dictionary; }
   Status finish_file();
   // The finished files.
   const std::vector<WrittenFile>& get_files() const { return files_; }
