@@ -46,11 +46,10 @@ void add_document(DocumentFile& summary, std::string_view document) {
 
 Status create_empty_directory(FileSystem& file_system, const std::string& directory) {
   RETURN_IF_ERROR(file_system.create_directories(directory));
-  // What replace_file leaves if the first record of the progress is interrupted.
-  RETURN_IF_ERROR(file_system.remove_path(get_progress_path(directory) + ".tmp"));
-  RETURN_IF_ERROR(file_system.remove_path(get_roll_forward_progress_path(directory) + ".tmp"));
   ASSIGN_OR_RETURN(std::vector<std::string> names, file_system.list_directory(directory));
   std::erase(names, lock_file_name);
+  // What replace_file leaves if the first record of the progress is interrupted.
+  std::erase_if(names, [](std::string_view name) { return name.ends_with("progress.tmp"); });
   if (names.empty()) return {};
   const auto has_file = [&](const std::string& path) {
     return std::ranges::count(names, path.substr(directory.size() + 1)) > 0;
