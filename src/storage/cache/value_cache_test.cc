@@ -93,6 +93,7 @@ TEST(ValueCacheTest, AdoptsTheBlockOfTheCurrentValueOnly) {
   const auto compress_value = [&](const Value& value) {
     std::string block(Lz4Encoder::bound_compressed_bytes(value->size()), '\0');
     block.resize(Lz4Encoder(*dictionary).compress_value(*value, block.data()));
+    block.shrink_to_fit();
     return make_compressed_value(std::move(block), dictionary, value->size());
   };
   ValueCache cache(mebibyte, 1);

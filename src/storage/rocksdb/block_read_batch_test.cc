@@ -73,7 +73,8 @@ TEST_P(BlockReadBatchTest, LeavesOnlyTheKeysOfADamagedOrTruncatedBlock) {
   ASSERT_EQ(pwrite(table_.get(), "damage", 6, mebibyte + 200), 6);
   ASSERT_EQ(ftruncate(table_.get(), 3 * mebibyte), 0);
   evict_table();
-  const std::vector<std::string> keys = {"1000", "1500", "2999"};
+  // The last block is short, and so stays in the block cache.
+  const std::vector<std::string> keys = {"1000", "1500", "2900"};
   const auto snapshot = engine_->create_snapshot();
   const OptionalValues values = snapshot->get_many(keys);
   ASSERT_TRUE(values.at(1));
