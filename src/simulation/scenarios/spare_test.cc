@@ -144,6 +144,7 @@ TEST_F(SpareScenario, StalledSpareIsGivenUpForAnother) {
 
 TEST_F(SpareScenario, StallsDoNotUseUpTheSpares) {
   std::vector<MessageRule*> pulls;
+  pulls.reserve(spare_count);
   for (int index = 0; index < spare_count; ++index) {
     pulls.push_back(&intercept_requests(replication::pull_method.id, MessageAction::drop,
                                         fmt::format("spare-{}", index)));
@@ -193,8 +194,10 @@ class SmallLogSpareScenario : public SpareScenario {
 };
 
 TEST_F(SmallLogSpareScenario, CopyThatOutlastsTheLogWindowFinishesUnderWrites) {
+  constexpr Key writer_count = 8;
   std::vector<Pending<bool>> writers;
-  for (Key key = 0; key < 8; ++key)
+  writers.reserve(writer_count);
+  for (Key key = 0; key < writer_count; ++key)
     writers.push_back(start_task(write_until_stopped(connect_client(0), key)));
   MessageRule& chunks = intercept_requests(replication::read_chunk_method.id, MessageAction::delay);
   Process& dead = *get_followers("shard0")[0];
