@@ -104,11 +104,12 @@ took 3,700 of them, mostly for the session, the cluster time and the other field
 | `TrailerCache`: the shared fields at a command's end are compared with those of an earlier command | 1.3 | Yes |
 | Sockets are edge-triggered while they have no unfinished transfer, so that epoll does not poll each a second time after the sleep | 0.7 | Yes |
 | The three together, against the commit before | 2.3; before 3 shards at 31,250 operations/s, 11.1 to 9.8 | |
+| The connection's waiter beside its prefetched state instead of in the coroutine's frame; pools for 640 commands instead of 128 | 0.6 of user time, paced and saturated | Yes |
 | `syscall` instead of the C library's `send` and `recv`, which make two atomic updates | None: 1.2 and -1.0. The updates only wait for earlier stores. | No |
 | The 364 functions next to one another, by LLD's ordering file | 1.9 and 0.9 | No |
 | A follower read's first attempt without a coroutine | 1.2 of a follower read's 29.4; 1.7 of its user time | Yes |
 | The keys of an `$in` in the owner index instead of the tree of ranges | About 45 µs of user time per command of 15 keys, which costs about 300 | Yes |
-| Calls of a command with less than 1 ms of CPU time travel as point work | None on the router: -1.0 with `$in`, 1.3 with batches | No |
+| Calls of a command with less than 1 ms of CPU time travel as point work | None on the router: -1.0 with `$in`, 1.3 with batches. All nodes of 8 paced shards under the depot mix: 1%. | No |
 
 I had expected 3 µs from the prefetches alone. The misses left the profile, but the prefetch instructions now have 2% of it, and the rest of the user time is at the first instructions of functions.
 

@@ -30,6 +30,9 @@ struct ConnectionState {
 
   // Notified when a request arrives, the connection closes or the router's lifecycle advances.
   Condition changed;
+  // Of the wait for a request or for a shard's reply. It is here, and not in a coroutine's frame,
+  // to be prefetched before its notification.
+  std::optional<WaitAwaiter> awaiter;
   std::int64_t id = 0;
   std::string peer_address;
   std::string application_name;

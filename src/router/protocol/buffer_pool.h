@@ -9,6 +9,9 @@
 
 namespace waybill::router {
 
+// A saturated loop sends the requests of eight turns together, so that many commands end together.
+inline constexpr std::size_t max_pooled_command_count = 640;
+
 // Small buffers that connections share. With thousands of connections, one that a connection kept
 // would have left the CPU's caches by its next use, so the most recently returned is taken first.
 class BufferPool {
@@ -28,7 +31,7 @@ class BufferPool {
 
   void return_buffer(std::string buffer) {
     if (buffer.capacity() <= std::string().capacity() || buffer.capacity() > max_buffer_bytes ||
-        buffers_.size() == max_buffer_count) {
+        buffers_.size() == max_pooled_command_count) {
       return;
     }
     buffer.clear();
@@ -37,7 +40,6 @@ class BufferPool {
 
  private:
   static constexpr std::size_t max_buffer_bytes = 8 * kibibyte;
-  static constexpr std::size_t max_buffer_count = 128;
   static constexpr std::size_t prefetched_bytes = 320;
 
   std::vector<std::string> buffers_;

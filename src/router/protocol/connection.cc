@@ -23,9 +23,6 @@ constexpr Duration over_limit_timeout = 1s;
 // of a deploy also send their first requests at once.
 constexpr Duration promotion_delay = 1s;
 
-// More than one turn of a saturated loop uses.
-constexpr std::size_t max_idle_runner_count = 128;
-
 std::unique_ptr<CommandRunner> take_runner(Services& services) {
   if (services.idle_runners.empty()) return std::make_unique<CommandRunner>(services);
   std::unique_ptr<CommandRunner> runner = std::move(services.idle_runners.back());
@@ -36,7 +33,7 @@ std::unique_ptr<CommandRunner> take_runner(Services& services) {
 }
 
 void return_runner(Services& services, std::unique_ptr<CommandRunner> runner) {
-  if (runner->is_reusable() && services.idle_runners.size() < max_idle_runner_count) {
+  if (runner->is_reusable() && services.idle_runners.size() < max_pooled_command_count) {
     services.idle_runners.push_back(std::move(runner));
   }
 }
@@ -104,7 +101,7 @@ Task<> Connection::serve() {
     if (!has_request_) {
       const MonotonicTime deadline = get_request_deadline();
       const MonotonicTime wake_time = std::min(deadline, update_stream_class());
-      const bool is_notified = co_await state_.changed.wait(wake_time);
+      const bool is_notified = co_await state_.awaiter.emplace(state_.changed.wait(wake_time));
       if (!is_notified && !has_request_ && wake_time == deadline) {
         close_connection("timeout while waiting for a request");
       }
@@ -139,7 +136,7 @@ Task<> Connection::serve() {
       while (!progress.is_done()) {
         std::optional<Status> task_status = Status();
         if (Condition* condition = progress.get_condition()) {
-          co_await condition->wait(progress.get_deadline());
+          co_await state_.awaiter.emplace(condition->wait(progress.get_deadline()));
         } else {
           task_status =
               co_await Interruptible(progress.take_task(), runner->wait_for_interruption());
