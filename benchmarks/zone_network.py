@@ -3,6 +3,7 @@
 It uses TUN devices, because not every kernel has netem. Requires root and iproute2.
 """
 
+import contextlib
 import fcntl
 import heapq
 import itertools
@@ -19,6 +20,15 @@ IFF_NO_PI = 0x1000
 MTU = 16_000
 # In an IPv4 header: the third byte of the destination address.
 ZONE_OFFSET = 18
+MAX_BATCH_PACKETS = 32
+
+
+def read_packets(device: int) -> list[bytes]:
+    packets: list[bytes] = []
+    with contextlib.suppress(BlockingIOError):
+        while len(packets) < MAX_BATCH_PACKETS:
+            packets.append(os.read(device, MTU))
+    return packets
 
 
 class ZoneNetwork:
@@ -56,7 +66,7 @@ class ZoneNetwork:
         )
         self.holders.append(holder)
         assert holder.stdout is not None and holder.stdout.readline(), "unshare --net needs root"
-        device = os.open("/dev/net/tun", os.O_RDWR)
+        device = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
         name = f"zone{holder.pid}"
         fcntl.ioctl(device, TUNSETIFF, struct.pack("16sH", name.encode(), IFF_TUN | IFF_NO_PI))
         subprocess.run(["ip", "link", "set", name, "netns", str(holder.pid)], check=True)
@@ -77,13 +87,13 @@ class ZoneNetwork:
         numbers = itertools.count()
         while True:
             timeout = max(0, queue[0][0] - time.monotonic()) if queue else None
-            if select.select([device], [], [], timeout)[0]:
-                packet = os.read(device, MTU)
+            select.select([device], [], [], timeout)
+            arrival_time = time.monotonic()
+            for packet in read_packets(device):
                 target = packet[ZONE_OFFSET]
                 if packet[0] >> 4 == 4 and target < len(self.devices):
-                    delay_ms = max(self.delays_ms[source], self.delays_ms[target])
-                    due_time = time.monotonic() + delay_ms / 1000
-                    heapq.heappush(queue, (due_time, next(numbers), target, packet))
+                    delay_s = max(self.delays_ms[source], self.delays_ms[target]) / 1000
+                    heapq.heappush(queue, (arrival_time + delay_s, next(numbers), target, packet))
             while queue and queue[0][0] <= time.monotonic():
                 _, _, target, packet = heapq.heappop(queue)
                 if not self.is_cut[source] and not self.is_cut[target]:

@@ -6,8 +6,10 @@ and routers in the first two zones. A range moves every 2 s. The exit status is 
 """
 
 import argparse
+import math
 import shutil
 import signal
+import statistics
 import subprocess
 import sys
 import time
@@ -19,8 +21,7 @@ from typing import Any
 from zone_cluster import FAR_ZONE, SET_NAMES, Node, ZoneCluster, read_report, wait_until
 from zone_network import ZoneNetwork
 
-LOAD_SHARE = 0.45
-READ_TARGET_US, WRITE_TARGET_US = 10_000, 25_000
+TARGETS_US = {"all_reads": 10_000, "all_writes": 25_000}
 OUTAGE_START_S, OUTAGE_END_S, RUN_END_S = 8, 28, 48
 
 
@@ -34,14 +35,16 @@ class Figure:
         return self.maximum is not None and self.value > self.maximum
 
 
-def start_main_job(cluster: ZoneCluster, figures: list[Figure]) -> subprocess.Popen[str]:
-    """Measures the capacity in a closed loop, and starts an open loop at LOAD_SHARE of it."""
+def start_main_job(
+    cluster: ZoneCluster, options: argparse.Namespace, figures: list[Figure]
+) -> subprocess.Popen[str]:
+    """Measures the capacity in a closed loop, and starts an open loop at --load-share of it."""
     wait_until(cluster.is_healthy, "a healthy cluster")
     closed_loop = cluster.start_bench("--connections", "256", "--warmup", "1", "--duration", "4")
     capacity = read_report(closed_loop)["operations_per_second"]
     figures.append(Figure("capacity, operations/s", capacity))
     return cluster.start_bench(
-        *["--skip-load", "--rate", str(capacity * LOAD_SHARE), "--connections", "512"],
+        *["--skip-load", "--rate", str(capacity * options.load_share), "--connections", "512"],
         *["--duration", "900", "--move-interval-ms", "2000", "--max-key-share", "0.005"],
         *["--timeout-ms", "10000", "--report-interval", "1"],
     )
@@ -71,10 +74,12 @@ def can_stop(cluster: ZoneCluster, node: Node) -> bool:
     return cluster.run_command("can-stop", node.name, check=False).returncode == 0
 
 
-def destroy_members(cluster: ZoneCluster, figures: list[Figure]) -> None:
+def destroy_members(
+    cluster: ZoneCluster, options: argparse.Namespace, figures: list[Figure]
+) -> None:
     """Every member of a shard and of the config service, in turn. Then every node restarts."""
     cluster.start(add_spares(cluster, [0, 1, 2] * 2))
-    bench = start_main_job(cluster, figures)
+    bench = start_main_job(cluster, options, figures)
     durations = []
     for member in cluster.list_founders("shard0") + cluster.list_founders("config"):
         cluster.stop_node(member)
@@ -91,11 +96,12 @@ def destroy_members(cluster: ZoneCluster, figures: list[Figure]) -> None:
     finish_main_job(bench, figures)
 
 
+def get_p99_us(report: dict[str, Any], name: str, second: int) -> float:
+    return float(report["latencies"].get(f"{name}_from_{second:04}s", {}).get("p99_us", math.inf))
+
+
 def meets_targets(report: dict[str, Any], second: int) -> bool:
-    return all(
-        report["latencies"].get(f"{name}_from_{second:04}s", {}).get("p99_us", target + 1) <= target
-        for name, target in [("all_reads", READ_TARGET_US), ("all_writes", WRITE_TARGET_US)]
-    )
+    return all(get_p99_us(report, name, second) <= target for name, target in TARGETS_US.items())
 
 
 def measure_recovery_s(report: dict[str, Any], start_s: int, end_s: int) -> int:
@@ -106,11 +112,11 @@ def measure_recovery_s(report: dict[str, Any], start_s: int, end_s: int) -> int:
     return end_s - start_s
 
 
-def lose_zone(cluster: ZoneCluster, figures: list[Figure]) -> None:
+def lose_zone(cluster: ZoneCluster, options: argparse.Namespace, figures: list[Figure]) -> None:
     """The third zone, which has every primary, loses its power for 20 s."""
     spares = add_spares(cluster, [0, 1, 2, FAR_ZONE])
     cluster.start(spares)
-    bench = start_main_job(cluster, figures)
+    bench = start_main_job(cluster, options, figures)
     start_time = time.monotonic()
     for set_name in SET_NAMES:
         cluster.run_command("step-down", set_name, "--to", f"{set_name}-2")
@@ -127,10 +133,16 @@ def lose_zone(cluster: ZoneCluster, figures: list[Figure]) -> None:
     figures.append(Figure("catch-up, s", wait_until(cluster.is_healthy, "the zone's catch-up")))
     time.sleep(max(0, start_time + RUN_END_S - time.monotonic()))
     report = finish_main_job(bench, figures, max_stall_ms=1500)
-    missed_count = sum(not meets_targets(report, second) for second in range(2, OUTAGE_START_S - 1))
+    for phase, seconds in [
+        ("before the loss", range(2, OUTAGE_START_S)),
+        ("without the zone", range(OUTAGE_START_S, OUTAGE_END_S)),
+        ("after the return", range(OUTAGE_END_S, RUN_END_S)),
+    ]:
+        for name in TARGETS_US:
+            p99_us = statistics.median(get_p99_us(report, name, second) for second in seconds)
+            figures.append(Figure(f"median p99 of {name} {phase}, ms", p99_us / 1000))
     free_count = sum(node["role"] == "spare" for node in cluster.read_nodes().values())
     figures += [
-        Figure("seconds of 5 that miss the targets before the loss", missed_count),
         Figure(
             "targets met after the loss, s",
             measure_recovery_s(report, OUTAGE_START_S, OUTAGE_END_S),
@@ -162,7 +174,7 @@ def has_started(log_path: Path) -> bool:
     return "node_started" in log_path.read_text()
 
 
-def lose_region(cluster: ZoneCluster, figures: list[Figure]) -> None:
+def lose_region(cluster: ZoneCluster, options: argparse.Namespace, figures: list[Figure]) -> None:
     """The far region, which has a non-voting member of each set, is cut off and takes over."""
     copies = [cluster.add_member(set_name, 3, FAR_ZONE) for set_name in SET_NAMES]
     far_router = cluster.add_node("router-far", "router", FAR_ZONE)
@@ -171,12 +183,12 @@ def lose_region(cluster: ZoneCluster, figures: list[Figure]) -> None:
         cluster.run_command(
             "add-member", copy.set_name, "--with", copy.format_entry(), "--non-voting"
         )
-    bench = start_main_job(cluster, figures)
+    bench = start_main_job(cluster, options, figures)
     time.sleep(8)
     finish_main_job(bench, figures)
 
     # This generator's writes of the last moments are lost, so its report is not used.
-    rate = next(figure.value for figure in figures) * LOAD_SHARE
+    rate = next(figure.value for figure in figures) * options.load_share
     bench = cluster.start_bench(
         "--skip-load", "--rate", str(rate), "--duration", "900", "--move-interval-ms", "2000"
     )
@@ -212,6 +224,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--binary", default="build/release/waybill")
     parser.add_argument("--cases", nargs="+", choices=CASES, default=list(CASES))
+    parser.add_argument("--load-share", type=float, default=0.45, help="of the capacity")
     parser.add_argument("--zone-round-trip-ms", type=float, default=1)
     parser.add_argument("--region-round-trip-ms", type=float, default=60)
     options = parser.parse_args()
@@ -223,7 +236,7 @@ def main() -> int:
         cluster = ZoneCluster(options.binary, network)
         figures: list[Figure] = []
         try:
-            CASES[name](cluster, figures)
+            CASES[name](cluster, options, figures)
         finally:
             cluster.close()
             network.close()
