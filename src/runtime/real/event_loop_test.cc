@@ -53,6 +53,26 @@ TEST(EventLoopTest, ReadsOtherStreamsBeforeABacklogOfBulkStreams) {
   runtime.run_task(send_to_bulk_streams_first(runtime));
 }
 
+Task<> disconnect_before_input(Runtime& runtime) {
+  constexpr std::size_t stream_count = 100;
+  Streams senders;
+  Streams receivers;
+  co_await connect_streams(runtime, stream_count, Channel::client, senders, receivers);
+  senders.erase(senders.begin(), senders.end() - 1);
+  senders.back()->write("a");
+  EXPECT_TRUE((co_await receivers.back()->read_at_least(1)).ok());
+  receivers.pop_back();
+  // A close is reported at the end of its turn.
+  co_await yield(runtime);
+  EXPECT_LT(std::ranges::count_if(receivers, &BufferedStream::is_closed), stream_count / 2);
+  for (const auto& receiver : receivers) EXPECT_FALSE((co_await receiver->read_at_least(1)).ok());
+}
+
+TEST(EventLoopTest, ReadsOtherStreamsBeforeABurstOfDisconnections) {
+  RealRuntime runtime;
+  runtime.run_task(disconnect_before_input(runtime));
+}
+
 // After one byte, which makes the receiver edge-triggered, the sender writes `byte_count` and may
 // close. No later event can reveal what a read has left behind.
 Task<> send_last_input(Runtime& runtime, std::size_t byte_count, bool should_close) {

@@ -349,6 +349,9 @@ void SocketStream::handle_events(std::uint32_t events) {
   if ((events & EPOLLOUT) != 0) request_flush();
   const bool is_broken = (events & (EPOLLHUP | EPOLLERR)) != 0;
   has_peer_closed_ |= is_broken || (events & EPOLLRDHUP) != 0;
+  // Thousands of clients may disconnect at once, and a close costs more than a request. The bulk
+  // set reports the socket again.
+  if (has_peer_closed_ && !is_internal_ && !is_bulk_) return set_bulk(true);
   may_have_input_ |= events != EPOLLOUT;
   if (is_paused() && !is_broken) {
     if ((events & EPOLLIN) != 0) is_input_blocked_ = true;
