@@ -3,6 +3,7 @@
 // several binaries and document sizes. Every answer is checked. The exit code is 1 if the first binary
 // needs more than --tolerance times the CPU time of another for any workload.
 // Usage: benchmarks/driver_workloads.js --binaries NEW,OLD [--only REGEX] [--shards 12] ...
+import { setTimeout as sleep } from 'node:timers/promises';
 import { parseArgs } from 'node:util';
 import { waybillBinary } from '../tests/harness/process.js';
 import { Parcels } from './driver_workloads/parcels.js';
@@ -20,7 +21,7 @@ const options = parseArgs({
     'data-bytes': { type: 'string', default: '40000000' },
     documents: { type: 'string', default: '20000' },
     concurrency: { type: 'string', default: '32' },
-    seconds: { type: 'string', default: '1' },
+    seconds: { type: 'string', default: '2' },
     rounds: { type: 'string', default: '3' },
     tolerance: { type: 'string', default: '1.05' },
   },
@@ -46,23 +47,31 @@ async function runLoops(runOperation, seconds) {
 }
 
 /**
- * Returns the CPU microseconds per operation of all nodes, and those of the routers.
- * @param {{pids: number[], routerPids: number[]}} nodes
- * @param {() => Promise<unknown>} runOperation
+ * Returns for each system the CPU microseconds per operation of all nodes, and those of the routers.
+ * The systems take turns for each operation, so all have the same rate and the same host.
+ * @param {{parcels: Parcels, pids: number[], routerPids: number[]}[]} systems
+ * @param {(parcels: Parcels) => Promise<unknown>} runOperation
  */
-async function measureWorkload({ pids, routerPids }, runOperation) {
+async function measureWorkload(systems, runOperation) {
+  const readCpuMs = (/** @type {number[]} */ pids) =>
+    readThreads(pids).reduce((sum, { cpuMs }) => sum + cpuMs, 0);
   const readCpuTimesMs = () =>
-    [pids, routerPids].map((each) => readThreads(each).reduce((sum, { cpuMs }) => sum + cpuMs, 0));
+    systems.map(({ pids, routerPids }) => [pids, routerPids].map(readCpuMs));
+  const runOnEachSystem = async () => {
+    for (const { parcels } of systems) await runOperation(parcels);
+  };
+  await runLoops(runOnEachSystem, Number(options.seconds) / 5);
   const startTimesMs = readCpuTimesMs();
-  const operationCount = await runLoops(runOperation, Number(options.seconds));
-  return readCpuTimesMs().map((ms, index) => (1000 * (ms - startTimesMs[index])) / operationCount);
+  const operationCount = await runLoops(runOnEachSystem, Number(options.seconds));
+  return readCpuTimesMs().map((timesMs, index) =>
+    timesMs.map((ms, part) => (1000 * (ms - startTimesMs[index][part])) / operationCount),
+  );
 }
 
 /** @type {Map<string, number[][][]>} By row, binary and round: the result of measureWorkload. */
 const samples = new Map();
 
 /**
- * The binaries take turns for each workload, so that a drift of the host affects all alike.
  * @param {Awaited<ReturnType<typeof startMeasuredCluster>>[]} clusters
  * @param {number} documentBytes
  */
@@ -75,18 +84,14 @@ async function measureSize(clusters, documentBytes) {
       routerPids: await cluster.getRouterPids(),
     })),
   );
+  // The first workload must not pay for the write-back of the load.
+  await sleep(3000);
   for (const [name, runOperation] of selectedWorkloads) {
     const row = binaries.map(() => /** @type {number[][]} */ ([]));
     samples.set(`${name}, ${documentBytes} B`, row);
-    // The driver gets faster while it is compiled, and its rate affects the servers' cost.
-    for (const { parcels } of systems) {
-      await runLoops(() => runOperation(parcels), Number(options.seconds) / 2);
-    }
     for (let round = 0; round < Number(options.rounds); round++) {
-      const entries = [...systems.entries()];
-      for (const [index, system] of round % 2 === 0 ? entries : entries.toReversed()) {
-        row[index].push(await measureWorkload(system, () => runOperation(system.parcels)));
-      }
+      const costs = await measureWorkload(systems, runOperation);
+      for (const [index, cost] of costs.entries()) row[index].push(cost);
     }
     for (const { parcels } of systems) await parcels.deleteInserted();
   }

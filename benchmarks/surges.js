@@ -141,6 +141,8 @@ async function measureReconnections({ cluster }) {
   job.stop();
   const report = await getReport(job);
   const { totals } = await getReport(clients);
+  const seconds = Object.keys(report.latencies).filter((name) => name.startsWith('all_reads_from'));
+  console.error(`read p99 ms by second: ${seconds.map((name) => getWorstP99Ms(report, name))}`);
   return {
     'All logins, s': totals.connect_us / 1e6,
     'Read p99 ms': getWorstP99Ms(report, 'all_reads'),
