@@ -1,5 +1,7 @@
 #include "query/window/window_evaluator.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <bit>
 
