@@ -1,18 +1,38 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <string>
 
 namespace waybill {
+
+inline constexpr std::size_t cache_line_bytes = 64;
 
 inline void prefetch_line(const void* address) { __builtin_prefetch(address); }
 
 inline void prefetch_bytes(const void* address, std::size_t byte_count) {
-  constexpr std::size_t cache_line_bytes = 64;
   for (std::size_t offset = 0; offset < byte_count; offset += cache_line_bytes) {
     prefetch_line(static_cast<const char*>(address) + offset);
   }
+}
+
+// The same into the second-level cache, which accepts more misses at once. For bytes that are
+// read after other work.
+inline void prefetch_bytes_early(const void* address, std::size_t byte_count) {
+  for (std::size_t offset = 0; offset < byte_count; offset += cache_line_bytes) {
+    __builtin_prefetch(static_cast<const char*>(address) + offset, /*rw=*/0, /*locality=*/2);
+  }
+}
+
+// Reserves `byte_count` bytes that are about to be written. New memory is rarely in the CPU's
+// cache, and stores miss it almost one at a time, while prefetches overlap.
+inline void reserve_prefetched(std::string& buffer, std::size_t byte_count) {
+  // The CPU's own prefetcher continues from here.
+  constexpr std::size_t max_prefetched_bytes = 4096;
+  buffer.reserve(byte_count);
+  prefetch_bytes(buffer.data(), std::min(byte_count, max_prefetched_bytes));
 }
 
 // Starts to load the first fields of a stored value that a scan will visit soon.

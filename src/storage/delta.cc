@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "base/bytes.h"
+#include "base/prefetch.h"
 
 namespace waybill::storage {
 namespace {
@@ -94,7 +95,7 @@ Result<std::string> apply_delta(std::string_view predecessor, std::string_view d
   }
   // The caches charge for a value's capacity.
   std::string successor;
-  successor.reserve(successor_bytes);
+  reserve_prefetched(successor, successor_bytes);
   visit_instructions(
       delta, predecessor.size(), [&](std::string_view literal, const CommonSpan& copy) {
         successor.append(literal).append(predecessor, copy.predecessor_offset, copy.size);

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
 #include "document/compare.h"
 #include "document/path.h"
 #include "query/update/update_operators.h"
@@ -122,15 +123,21 @@ bool is_always_modified(const UpdateNode& leaf, ValueView current) {
   }
 }
 
+std::string allocate_output(DocumentView document) {
+  constexpr std::size_t typical_growth_bytes = 256;
+  std::string buffer;
+  reserve_prefetched(buffer, document.bytes().size() + typical_growth_bytes);
+  return buffer;
+}
+
 class UpdateExecutor {
  public:
-  explicit UpdateExecutor(const UpdateInput& input) : input_(input) {
+  explicit UpdateExecutor(const UpdateInput& input)
+      : input_(input), output_(allocate_output(input.document)) {
     if (input.matched_index) matched_index_name_ = std::to_string(*input.matched_index);
   }
 
   Result<std::string> run(const UpdateNode& root) {
-    constexpr std::size_t typical_growth_bytes = 256;
-    output_.reserve(input_.document.bytes().size() + typical_growth_bytes);
     RETURN_IF_ERROR(write_fields(root, input_.document));
     return output_.finish();
   }

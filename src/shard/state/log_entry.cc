@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "base/bytes.h"
+#include "base/prefetch.h"
 
 namespace waybill::shard {
 namespace {
@@ -29,6 +30,12 @@ void append_view(std::string& payload, const MutationView& mutation) {
   append_little_endian(payload, static_cast<std::uint32_t>(mutation.key.size()));
   append_little_endian(payload, static_cast<std::uint32_t>(mutation.value.size()));
   payload.append(mutation.key).append(mutation.value);
+}
+
+storage::Value copy_value(std::string_view bytes) {
+  std::string copy;
+  reserve_prefetched(copy, bytes.size());
+  return storage::make_value(std::move(copy.append(bytes)));
 }
 
 // Removes the first mutation from `bytes`. Returns nullopt if there is no well-formed one.
@@ -69,7 +76,7 @@ std::size_t get_encoded_size(const Mutation& mutation) {
 
 std::string begin_payload(std::size_t mutation_bytes) {
   std::string payload;
-  payload.reserve(1 + mutation_bytes);
+  reserve_prefetched(payload, 1 + mutation_bytes);
   payload.push_back(format_version);
   return payload;
 }
@@ -124,8 +131,7 @@ Status decode_payload(std::string_view payload, std::vector<Mutation>& mutations
     if (!has_operand(view->kind) && view->kind != MutationKind::remove) {
       // The index entries of a document have equal values, so they share one.
       const bool is_repeated = last_put && *mutations[*last_put].value == view->value;
-      mutation.value =
-          is_repeated ? mutations[*last_put].value : storage::make_value(std::string(view->value));
+      mutation.value = is_repeated ? mutations[*last_put].value : copy_value(view->value);
       last_put = count;
     }
     ++count;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/prefetch.h"
 #include "shard/state/storage_keys.h"
 
 namespace waybill::shard {
@@ -119,7 +120,10 @@ bool Overlay::visit_next_keys(std::size_t entry_count,
                               absl::FunctionRef<void(std::string_view key)> visitor) const {
   auto mutation = mutations_.begin();
   for (const SealedEntry& entry : entries_ | std::views::take(entry_count)) {
-    for (std::size_t count = 0; count < entry.mutation_count; ++count) visitor(mutation++->key);
+    for (std::size_t count = 0; count < entry.mutation_count; ++count, ++mutation) {
+      prefetch_line(mutation->value.get());
+      visitor(mutation->key);
+    }
   }
   return !entries_.empty();
 }

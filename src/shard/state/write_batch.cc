@@ -231,9 +231,9 @@ Task<Status> WriteBatch::commit_step(const Step& step) {
   co_return co_await wait_for_commit();
 }
 
-HybridTime WriteBatch::get_operation_time() const {
-  return has_appended() && !has_read_since_append_ ? last_position_.time
-                                                   : context_.replica.get_applied_time();
+std::optional<HybridTime> WriteBatch::find_change_time() const {
+  if (!has_appended() || has_read_since_append_) return std::nullopt;
+  return last_position_.time;
 }
 
 replication::PrimaryWait WriteBatch::wait_for_commit(MonotonicTime deadline) {

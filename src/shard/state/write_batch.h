@@ -103,9 +103,9 @@ class WriteBatch {
   bool has_appended() const { return last_position_.index != 0; }
   replication::LogPosition get_last_position() const { return last_position_; }
 
-  // After wait_for_commit: a time at which all that this batch wrote or read had happened. If its
-  // last step wrote, that is the time of that step's change events.
-  HybridTime get_operation_time() const;
+  // If the last step wrote, the time of its change events. Otherwise all that this batch wrote or
+  // read precedes the applied time after wait_for_commit.
+  std::optional<HybridTime> find_change_time() const;
 
   // True if a step should wait_for_capacity first. Work of another class than point waits earlier.
   bool lacks_capacity() const;
@@ -123,7 +123,8 @@ class WriteBatch {
   // run_step, then wait_for_commit.
   Task<Status> commit_step(const Step& step);
 
-  // Suspends until everything that this batch wrote or read is committed.
+  // Suspends until everything that this batch wrote or read is committed. The result may outlive
+  // the batch.
   replication::PrimaryWait wait_for_commit(MonotonicTime deadline = no_deadline);
 
  private:

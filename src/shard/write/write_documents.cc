@@ -98,25 +98,16 @@ class StatementBatch {
   // `status` is that of the last execute_next. A failure after the first result only ends the
   // reply.
   replication::PrimaryWait wait_for_commit(Status status) {
-    if (reply_.results().empty()) {
+    if (!has_results()) {
       status.error().outcome_unknown |= write_batch_.has_appended();
       return status;
     }
-    has_results_ = true;
     share_large_result();
     return command_.wait_for_commit();
   }
 
-  // `status` is that of wait_for_commit.
-  Status finish_reply(Status status) {
-    if (status.ok()) {
-      reply_.set_operation_time(to_underlying(write_batch_.get_operation_time()));
-    } else if (has_results_) {
-      // Also if this request appended nothing: it may have found the record of an earlier one.
-      status.error().outcome_unknown = true;
-    }
-    return status;
-  }
+  bool has_results() const { return !reply_.results().empty(); }
+  std::optional<HybridTime> find_change_time() const { return write_batch_.find_change_time(); }
 
  private:
   // Consecutive statements that need no search, and the step that executes them.
@@ -377,7 +368,6 @@ class StatementBatch {
   // A reply that precedes the deadline shows the router progress, and it sends the rest again.
   MonotonicTime reply_time_;
   Slice slice_{*this};
-  bool has_results_ = false;
   messages::ErrorSizeLimit error_size_limit_;
   storage::Value inserted_document_;
   bool has_large_document_ = false;
@@ -394,11 +384,25 @@ rpc::CallTask write_documents(WriteCall& call, WriteContext& context) {
   CO_RETURN_IF_ERROR(validate_request(call.get_request()));
   std::optional<WriteQueue::Turn> turn(std::in_place, context.write_queue, call);
   co_await *turn;
-  StatementBatch batch(context, call);
+  // It ends before the commit, so the next write reuses its memory and that of its compiled
+  // statement, which are then in the CPU's cache.
+  auto batch = std::make_unique<StatementBatch>(context, call);
   Status status;
-  while (status.ok() && batch.should_continue()) status = co_await batch.execute_next();
+  while (status.ok() && batch->should_continue()) status = co_await batch->execute_next();
   turn.reset();
-  co_return batch.finish_reply(co_await batch.wait_for_commit(std::move(status)));
+  const bool has_results = batch->has_results();
+  const std::optional<HybridTime> change_time = batch->find_change_time();
+  replication::PrimaryWait commit = batch->wait_for_commit(std::move(status));
+  batch.reset();
+  status = co_await commit;
+  if (status.ok()) {
+    call.get_reply().message.set_operation_time(
+        to_underlying(change_time.value_or(context.replica.get_applied_time())));
+  } else if (has_results) {
+    // Also if this request appended nothing: it may have found the record of an earlier one.
+    status.error().outcome_unknown = true;
+  }
+  co_return status;
 }
 
 }  // namespace waybill::shard

@@ -159,8 +159,8 @@ void ValueCache::run_prefetches() {
   }
   for (const auto& [entry, target] : entries) {
     if (target != PrefetchTarget::value || !entry->value) continue;
-    prefetch_bytes(entry->value->data(),
-                   std::min(entry->value->size(), max_prefetched_value_bytes));
+    prefetch_bytes_early(entry->value->data(),
+                         std::min(entry->value->size(), max_prefetched_value_bytes));
   }
 }
 
