@@ -48,6 +48,7 @@ The files describe the code at the time of the decision. [bugs/](bugs) has one w
 - [Few syncs and few messages per write](group_commit.md)
 - [Shipping the log as a stream](log_shipping.md)
 - [The shard's point path](shard_point_path.md)
+- [A member's time is cache misses](member_cache_misses.md)
 - [Leases, failover time and idle sets](leases.md)
 - [An election timeout that adapts](election_timeout.md)
 - [One rule for a primary that makes no progress](progress_rule.md)

@@ -28,7 +28,7 @@ its next twelve.
 | An operation object with a phase field, a coroutine only when it blocks, and one loop that sends the replies of a round | Every primary read and write waits once, so its state must be stored somewhere. A reused frame is that object, and the compiler writes the phases. One loop would save a reading of the clock per reply. Not built. |
 | A fixed binary header for point requests | Routers of release 0.2.0 send Protocol Buffers, so the shard needs that parser anyway. Parsing a read into a reused message takes about 600 of its 5,000 instructions. |
 | Caching compiled updates by shape | Compiling a scan takes 4,300 of about 30,000 instructions, and a cache would still have to compare every name and check every operand. Not built. |
-| Encoding a log batch once for both followers | One encoding takes about 700 instructions per update. The deferred follower's fragments have other boundaries, so it needs a cache of runs in the shipping path. Not built. |
+| Encoding a log batch once for both followers | One encoding takes about 700 instructions per update. The deferred follower's fragments have other boundaries, so it needs a cache of runs in the shipping path. [Built later](member_cache_misses.md). |
 
 ## Results
 
@@ -83,4 +83,4 @@ changes, and 8.3 µs on the followers for both.
 |---|---|
 | A tick's quorum exchange | About 100 µs on a follower, and about as much on the primary; 4 to 5 µs per operation together |
 | RocksDB's look-up of an insert's absent key | About 15 µs per insert, 0.6 per operation |
-| Small pages in the first 150 MiB of the heap | `MALLOC_CONF=thp:always` saved 7% of the primary's loop and 5% of the followers', side by side. It makes idle nodes too large; see [event_loop.md](event_loop.md). |
+| Small pages in the first 150 MiB of the heap | `MALLOC_CONF=thp:always` saved 7% of the primary's loop and 5% of the followers', side by side. It makes idle nodes too large, so only a large heap is [converted](member_cache_misses.md). |

@@ -12,7 +12,7 @@ namespace waybill::shard {
 // A paced primary commits the writes of several ticks together. Evaluated as they arrive, a few per
 // tick, each of them finds its code and its structures evicted from the CPU's caches. This queue
 // runs them back to back when the batch is due, and the batch waits for that. See
-// journal/shard_point_path.md.
+// journal/member_cache_misses.md.
 class WriteQueue {
  public:
   // Await it once before the write, which has then checked nothing yet. It does not suspend unless
