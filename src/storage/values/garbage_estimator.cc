@@ -12,6 +12,9 @@ namespace {
 // Of the files' bytes. See journal/value_files.md.
 constexpr double max_garbage_share = 0.25;
 constexpr double max_full_disk_garbage_share = 0.01;
+// Removed ranges are freed at this share, because the garbage of a store with few updates would
+// never grow further. That collects every file in which they have half of it.
+constexpr double max_range_garbage_share = 0.05;
 // Garbage below this part of a full file is never worth a collection.
 constexpr std::uint64_t min_garbage_divisor = 64;
 // A collection goes this far below the limit, so that the next one is not due at once.
@@ -101,7 +104,10 @@ GarbageEstimator::SampledKeys::iterator GarbageEstimator::remove_key(SampledKeys
 void GarbageEstimator::record_batch(const EngineBatch& batch, std::uint64_t pointer_tag) {
   for (const KeyRange& range : batch.removed_ranges) {
     auto next = keys_.lower_bound(range.begin);
-    while (next != keys_.end() && range.is_below_end(next->first)) next = remove_key(next);
+    while (next != keys_.end() && range.is_below_end(next->first)) {
+      files_.at(next->second.file_number).range_garbage_bytes += next->second.byte_count;
+      next = remove_key(next);
+    }
   }
   auto next = keys_.begin();
   for (const EngineBatch::Entry& entry : batch.entries) {
@@ -154,6 +160,7 @@ GarbageEstimator::Victims GarbageEstimator::choose_victims(SpacePressure pressur
   const Selection selection(options_, max_copied_bytes);
   Victims victims = choose_emptiest_files(files, selection, pressure == SpacePressure::full);
   if (victims.numbers.empty()) victims = choose_requested_files(files, selection);
+  if (victims.numbers.empty()) victims = choose_files_of_removed_ranges(files, selection);
   if (victims.numbers.empty() && pressure < SpacePressure::full)
     victims = choose_small_files(files, selection);
   if (victims.numbers.empty() && pressure == SpacePressure::none)
@@ -181,6 +188,26 @@ GarbageEstimator::Victims GarbageEstimator::choose_emptiest_files(Candidates fil
   const bool is_worthwhile = excess_bytes > 0 || selection.get_freed_bytes() >=
                                                      options_.max_file_bytes / min_garbage_divisor;
   return is_worthwhile ? selection.make_victims(FileTier::cold) : Victims();
+}
+
+GarbageEstimator::Victims GarbageEstimator::choose_files_of_removed_ranges(const Candidates& files,
+                                                                           Selection selection) {
+  std::uint64_t file_bytes = 0;
+  std::uint64_t garbage_bytes = 0;
+  for (const Usage* file : files) {
+    file_bytes += file->file_bytes;
+    garbage_bytes += file->range_garbage_bytes;
+  }
+  is_freeing_ranges_ |= double(garbage_bytes) >= max_range_garbage_share * double(file_bytes) &&
+                        garbage_bytes >= options_.max_file_bytes / min_garbage_divisor;
+  if (!is_freeing_ranges_) return {};
+  for (const Usage* file : files) {
+    if (double(file->range_garbage_bytes) >= max_range_garbage_share / 2 * file->file_bytes) {
+      selection.add_file(*file);
+    }
+  }
+  is_freeing_ranges_ = !selection.get_numbers().empty();
+  return selection.make_victims(FileTier::cold);
 }
 
 GarbageEstimator::Victims GarbageEstimator::choose_requested_files(const Candidates& files,

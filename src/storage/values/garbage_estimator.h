@@ -56,6 +56,8 @@ class GarbageEstimator {
     double get_garbage_share() const { return double(get_garbage_bytes()) / file_bytes; }
 
     std::uint64_t live_bytes = 0;
+    // The garbage of ranges that were removed since the engine opened.
+    std::uint64_t range_garbage_bytes = 0;
     // Zero unless its collection has failed.
     std::uint64_t retry_time = 0;
   };
@@ -74,6 +76,7 @@ class GarbageEstimator {
   // Each chooses from `files`, which are in the order of their numbers.
   using Candidates = std::vector<const Usage*>;
   Victims choose_emptiest_files(Candidates files, Selection selection, bool is_disk_full) const;
+  Victims choose_files_of_removed_ranges(const Candidates& files, Selection selection);
   Victims choose_requested_files(const Candidates& files, Selection selection) const;
   Victims choose_scattered_files(const Candidates& files, Selection selection);
   // True if the files' keys alternate, so that a scan changes between them often.
@@ -86,6 +89,8 @@ class GarbageEstimator {
   std::uint64_t memory_bytes_ = 0;
   std::uint64_t time_ = 0;
   FileNumber last_requested_number_ = 0;
+  // From when removed ranges have reached their limit until their files are collected.
+  bool is_freeing_ranges_ = false;
 };
 
 }  // namespace waybill::storage

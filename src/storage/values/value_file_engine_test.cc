@@ -629,6 +629,31 @@ TEST(ValueFileEngineTest, OldFilesAreMergedOnceUnlessTheyAreInKeyOrder) {
   }
 }
 
+TEST(ValueFileEngineTest, ATenthOfTheValuesIsFreedOnlyIfItWasARange) {
+  for (const bool is_range : {false, true}) {
+    EngineHost host;
+    host.options.max_file_bytes = 8 * kibibyte;
+    ASSERT_TRUE(host.open_engine().ok());
+    host.engine->enable_files();
+    Change removal;
+    for (int batch = 0; batch < 10; ++batch) {
+      Change change;
+      for (int index = 0; index < 30; ++index) {
+        const std::string key = fmt::format("k{:02}{}", index, batch);
+        change.entries[key] = host.draw_value(large_value_bytes);
+        if (!is_range && index < 3) removal.entries[key] = std::nullopt;
+      }
+      ASSERT_TRUE(host.write_change(change).ok());
+    }
+    host.collect_all();
+    if (is_range) removal.removed_ranges = {{"k00", "k03"}};
+    ASSERT_TRUE(host.write_change(removal).ok());
+    host.collect_all();
+    EXPECT_EQ(host.engine->get_statistics().garbage_bytes == 0, is_range);
+    EXPECT_EQ(host.read_model(), host.model);
+  }
+}
+
 TEST(ValueFileEngineTest, LongKeysDoNotStayInMemory) {
   for (const std::size_t key_bytes : {500, 12'000}) {
     EngineHost host;
