@@ -4,6 +4,7 @@
 
 #include "base/bytes.h"
 #include "base/check.h"
+#include "storage/shared_dictionary.h"
 
 namespace waybill::storage {
 namespace {
@@ -34,8 +35,8 @@ Value make_compressed_value(std::string block, std::shared_ptr<const std::string
 
 Value decompress_value(const Value& compressed, std::size_t value_bytes) {
   const auto& [block, dictionary] = *reinterpret_cast<const CompressedValue*>(compressed.get());
-  std::string value(value_bytes, '\0');
-  CHECK(decompress_lz4(block, dictionary ? std::string_view(*dictionary) : "", value),
+  std::string value;
+  CHECK(decompress_block(block, dictionary, value_bytes, value),
         "a cached value does not decompress to {} bytes", value_bytes);
   return make_value(std::move(value));
 }

@@ -82,15 +82,14 @@ Status verify_record(std::string_view record, const RecordAddress& address) {
 }
 
 Status decode_record(std::string_view record, const RecordAddress& address,
-                     std::string_view dictionary, std::string& value) {
+                     const SharedDictionary& dictionary, std::string& value) {
   RETURN_IF_ERROR(verify_record(record, address));
   const auto [payload, value_bytes] = get_record_content(record);
   if (payload.size() == value_bytes) {
     value = payload;
     return {};
   }
-  value.resize(value_bytes);
-  if (decompress_lz4(payload, dictionary, value)) return {};
+  if (decompress_block(payload, dictionary, value_bytes, value)) return {};
   return make_record_error(address, "it does not decompress");
 }
 

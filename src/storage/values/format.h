@@ -22,6 +22,7 @@
 #include "base/bytes.h"
 #include "base/result.h"
 #include "storage/lz4_codec.h"
+#include "storage/shared_dictionary.h"
 
 namespace waybill::storage {
 
@@ -86,7 +87,7 @@ RecordContent get_record_content(std::string_view record);
 // These two fail with ErrorCode::corruption.
 Status verify_record(std::string_view record, const RecordAddress& address);
 Status decode_record(std::string_view record, const RecordAddress& address,
-                     std::string_view dictionary, std::string& value);
+                     const SharedDictionary& dictionary, std::string& value);
 
 // Replaces `value`, which is that of a pointer's record, with the result of the pointer's `delta`.
 Status apply_pointer_delta(std::string_view delta, std::string& value);

@@ -18,6 +18,10 @@ struct Dictionary {
   std::string bytes;
 };
 
+inline SharedDictionary share_bytes(const std::shared_ptr<const Dictionary>& dictionary) {
+  return dictionary ? SharedDictionary(dictionary, &dictionary->bytes) : nullptr;
+}
+
 // Stored. A relocation takes values to the same tier or to a later one.
 enum class FileTier : std::uint8_t {
   // Of a write-back.
@@ -42,7 +46,9 @@ struct ValueFileProperties {
 class ValueFile : public ValueFileProperties {
  public:
   ValueFile(const ValueFileProperties& properties, std::shared_ptr<const Dictionary> dictionary)
-      : ValueFileProperties(properties), dictionary_(std::move(dictionary)) {}
+      : ValueFileProperties(properties),
+        dictionary_(std::move(dictionary)),
+        dictionary_bytes_(share_bytes(dictionary_)) {}
 
   // Fails with ErrorCode::corruption if the file is missing. Blocks unless it is open.
   Result<File*> open_file(const ValueDirectory& directory) const;
@@ -53,8 +59,7 @@ class ValueFile : public ValueFileProperties {
 
   Status decode_value(std::string_view record, const ValuePointer& pointer, std::string_view key,
                       std::string& value) const {
-    return decode_record(record, {id, pointer.offset, key},
-                         dictionary_ ? std::string_view(dictionary_->bytes) : "", value);
+    return decode_record(record, {id, pointer.offset, key}, dictionary_bytes_, value);
   }
   // Returns the bytes for decode_sized_keys. Blocks.
   Result<std::string> read_index(const ValueDirectory& directory) const;
@@ -65,6 +70,7 @@ class ValueFile : public ValueFileProperties {
 
  private:
   std::shared_ptr<const Dictionary> dictionary_;
+  SharedDictionary dictionary_bytes_;
   // Guards file_.
   mutable std::mutex mutex_;
   mutable std::unique_ptr<File> file_;

@@ -191,9 +191,8 @@ class ValueFileEngine::Commit {
                        writer.add_value(entry.key, *entry.value, entry.compression,
                                         is_observed ? &block : nullptr));
       if (is_observed) {
-        const std::shared_ptr<const Dictionary>& dictionary = writer.get_dictionary();
         batch.observe_block(&entry - batch.entries.data(), std::move(block),
-                            {dictionary, dictionary ? &dictionary->bytes : nullptr});
+                            share_bytes(writer.get_dictionary()));
       }
       pointers_.push_back(pointer.encode(catalog_.pointer_tag));
       pacer.count_entry(entry);
