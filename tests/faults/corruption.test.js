@@ -2,17 +2,28 @@
 import assert from 'node:assert/strict';
 import { randomBytes } from 'node:crypto';
 import { existsSync } from 'node:fs';
-import { rm, stat } from 'node:fs/promises';
+import { readFile, rm, stat, truncate } from 'node:fs/promises';
 import { test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { assertCriticalAlerts } from '../harness/alerts.js';
 import { startCluster } from '../harness/cluster.js';
 import { runProcess, waitUntil, waybillBinary } from '../harness/process.js';
-import { findLargestTable, invertByte, invertStoredBytes } from '../harness/table_files.js';
+import {
+  findLargestTable,
+  invertByte,
+  invertStoredBytes,
+  listTables,
+} from '../harness/table_files.js';
 
 const documentCount = 2000;
 const logWindowBytes = 8 << 20;
 const suffixes = ['.sst', '.values'];
+
+const waitUntilApplied = (cluster) =>
+  waitUntil('every member has applied the documents', async () => {
+    const members = await cluster.getMembers('shard0');
+    return new Set(members.map((member) => member.applied_index)).size === 1;
+  });
 
 /**
  * Starts one shard whose members have all documents in files.
@@ -35,10 +46,7 @@ async function startLoadedCluster(context, { settings, damageFiles } = {}) {
   const parcels = database.collection('parcels');
   const labels = Array.from({ length: documentCount }, () => randomBytes(2000));
   await parcels.insertMany(labels.map((label, _id) => ({ _id, label })));
-  await waitUntil('every member has applied the documents', async () => {
-    const members = await cluster.getMembers('shard0');
-    return new Set(members.map((member) => member.applied_index)).size === 1;
-  });
+  await waitUntilApplied(cluster);
   const members = await cluster.getMembers('shard0');
   await cluster.runCommand('stop');
   await damageFiles?.(members, labels);
@@ -143,6 +151,31 @@ for (const [cause, damageFile] of Object.entries({
     await assertIntact(cluster, parcels);
   });
 }
+
+test('members that start with different truncated value files repair one another', async (context) => {
+  const { cluster, parcels, members } = await startLoadedCluster(context);
+  const labels = members.map(() => randomBytes(2000));
+  for (const [index, label] of labels.entries()) {
+    await parcels.insertOne({ _id: -1 - index, label });
+    await waitUntilApplied(cluster);
+    // The stop's write-back gives the document a value file without the other two.
+    await cluster.runCommand('stop');
+    if (index === labels.length - 1) break;
+    await cluster.start();
+    await cluster.waitUntilHealthy();
+  }
+  for (const [index, member] of members.entries()) {
+    const files = (await listTables(member)).filter((file) => file.endsWith('.values'));
+    const contents = await Promise.all(files.map((file) => readFile(file)));
+    const bytes = labels[index].subarray(1000, 1016);
+    await truncate(files[contents.findIndex((content) => content.includes(bytes))], 100);
+  }
+  await cluster.start();
+  for (const member of members) await waitForRepair(cluster, member);
+  await cluster.waitUntilHealthy();
+  assert.equal(await countByScan(parcels), documentCount + labels.length);
+  await compareMembers(cluster);
+});
 
 test('if every copy is damaged, only requests that touch the damage fail', async (context) => {
   let files = [];

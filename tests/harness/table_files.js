@@ -4,7 +4,7 @@ import { open, readFile, readdir } from 'node:fs/promises';
 import path from 'node:path';
 
 /** @param {import('./cluster.js').NodeStatus} member */
-async function listTables(member) {
+export async function listTables(member) {
   const store = path.join(member.data_directory, 'store');
   const names = await readdir(store, { recursive: true });
   return names
