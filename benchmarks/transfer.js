@@ -96,13 +96,19 @@ async function moveColdRanges(cluster) {
   const client = await cluster.connect();
   const ranges = await listRanges(client, coldNamespace);
   const [recipient] = (await listShardNames(client)).filter((name) => name !== ranges[0].shard);
+  const primary = await cluster.waitForPrimary(recipient);
   const pids = await cluster.getPids();
   const [initialCpuMs, initialLoopMs] = [readCpuMs(pids), readLoopCpuMs(pids)];
   const startMs = performance.now();
-  for (const range of ranges) await moveRange(client, coldNamespace, range, recipient);
+  let budgetSum = 0;
+  for (const range of ranges) {
+    await moveRange(client, coldNamespace, range, recipient);
+    budgetSum += await cluster.sumMetric([primary], 'waybill_maintenance_budget_bytes_per_second');
+  }
   const elapsedMs = performance.now() - startMs;
   return {
     'MiB/s': (1000 * coldMebibytes) / elapsedMs,
+    'I/O budget, MiB/s': budgetSum / ranges.length / mebibyte,
     Cores: (readCpuMs(pids) - initialCpuMs) / elapsedMs,
     'Loop cores': (readLoopCpuMs(pids) - initialLoopMs) / elapsedMs,
   };

@@ -188,8 +188,8 @@ Task<Status> load_documents(LogContext& context, const LoadTarget& target, Items
       for (Mutation& mutation : part.mutations) write_batch.stage_mutation(std::move(mutation));
       return {};
     };
-    // The load shares the clients' log syncs.
-    CO_RETURN_IF_ERROR(co_await write_batch.run_step(step, Urgency::batched));
+    // Several runs in one batch would delay the clients' writes in it.
+    CO_RETURN_IF_ERROR(co_await write_batch.run_step(step, Urgency::immediate));
   }
   const WriteBatch::ItemStep stage_item = [&](std::size_t index) {
     return target.stage_item(write_batch, *collection, *plan.other_items[index]);

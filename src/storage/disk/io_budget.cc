@@ -10,6 +10,9 @@ namespace {
 constexpr Duration adaptation_interval = 250ms;
 // The ratio of the maximum rate to the minimum, which guarantees that maintenance ends.
 constexpr std::uint64_t rate_range = 8;
+// A migration's own entries lengthen the log's syncs, by more than a fast disk's whole baseline. So
+// it may add this much to a mean latency. See journal/fast_moves.md.
+constexpr Duration migration_tolerance = 2ms;
 
 }  // namespace
 
@@ -42,7 +45,7 @@ Task<> IoBudget::acquire_bytes(IoConsumer consumer, std::uint64_t byte_count) {
   }
 }
 
-bool IoBudget::Signal::update(bool had_maintenance) {
+bool IoBudget::Signal::update(bool had_maintenance, bool had_migration) {
   const Histogram::Buckets& buckets = durations->get_buckets();
   const std::uint64_t total_count = std::reduce(buckets.begin(), buckets.end());
   const auto new_count = std::int64_t(total_count - std::exchange(count, total_count));
@@ -54,7 +57,7 @@ bool IoBudget::Signal::update(bool had_maintenance) {
   } else if (!had_maintenance || mean < baseline) {
     baseline = std::midpoint(baseline.count(), mean.count()) * 1ns;
   }
-  return mean > 2 * baseline;
+  return mean > baseline + std::max(baseline, had_migration ? migration_tolerance : 0ns);
 }
 
 Task<> IoBudget::adapt_rate() {
@@ -67,7 +70,8 @@ Task<> IoBudget::adapt_rate() {
       is_used |= byte_counts[index] > 0;
     }
     bool is_congested = false;
-    for (Signal& signal : signals_) is_congested |= signal.update(is_used);
+    const bool had_migration = byte_counts[to_underlying(IoConsumer::migration)] > 0;
+    for (Signal& signal : signals_) is_congested |= signal.update(is_used, had_migration);
     set_rate(is_congested || !is_used ? bytes_per_second_ / 2
                                       : bytes_per_second_ + bytes_per_second_ / 2);
   }

@@ -28,7 +28,7 @@ class IoBudget {
  private:
   struct Signal {
     // Returns true if maintenance has raised the mean latency since the previous call.
-    bool update(bool had_maintenance);
+    bool update(bool had_maintenance, bool had_migration);
 
     const Histogram* durations;
     std::uint64_t count = 0;

@@ -57,6 +57,14 @@ class IoBudgetTest : public testing::Test {
   TaskGroup tasks_{runtime_};
 };
 
+TEST_F(IoBudgetTest, AMigrationYieldsOnlyToMoreThanItsOwnEntriesAdd) {
+  tasks_.spawn(run_consumer(IoConsumer::migration, mebibyte / 4, transferred_bytes_));
+  sync_duration_ = 2900us;
+  EXPECT_NEAR(measure_rate(), max_rate, max_rate / 10.0);
+  sync_duration_ = 3500us;
+  EXPECT_NEAR(measure_rate(), max_rate / 8.0, max_rate / 80.0);
+}
+
 TEST_F(IoBudgetTest, JobsShareTheMaximumAndYieldWhileSyncsAreSlow) {
   for (int count = 0; count < 3; ++count) tasks_.spawn(run_job());
   EXPECT_NEAR(measure_rate(), max_rate, mebibyte);
