@@ -49,6 +49,46 @@ test('an $or with an unselective branch finds every match', async () => {
   assert.equal(await parcels.countDocuments(filter), documentCount / 2 + 1);
 });
 
+test('a limited scan in key order asks only the owners of its first ranges', async () => {
+  // Ranges of 10 keys alternate between the shards. The last four are empty.
+  const middles = Array.from({ length: 12 }, (_, index) => ({ _id: 10 * (index + 1) }));
+  const scans = await createShardedCollection(client, 'cost.scans', { _id: 1 }, middles);
+  const ids = Array.from({ length: 90 }, (_, id) => id);
+  await scans.insertMany(ids.map((_id) => ({ _id })));
+  await scans.createIndex({ _id: 1, depot: 1 });
+  const scanIds = async (filter, options) =>
+    (await scans.find(filter, options).toArray()).map(({ _id }) => _id);
+  for (const limit of [1, 10, 11, 46, 200]) {
+    for (const [min, max] of [
+      [0, 500],
+      [5, 85],
+      [10, 20],
+      [19, 19],
+      [95, 500],
+    ]) {
+      for (const direction of [1, -1]) {
+        const selected = ids.filter((id) => id >= min && id <= max);
+        assert.deepEqual(
+          await scanIds(
+            { _id: { $gte: min, $lte: max } },
+            { sort: { _id: direction }, skip: limit % 2, limit, batchSize: 7 },
+          ),
+          (direction > 0 ? selected : selected.toReversed()).slice(limit % 2).slice(0, limit),
+        );
+      }
+    }
+  }
+
+  const series = 'waybill_shard_request_duration_seconds_count{shard="shard1",kind="read"}';
+  const countCalls = async () => cluster.sumMetric([await cluster.getRouter(0)], series);
+  const initialCount = await countCalls();
+  assert.deepEqual(await scanIds({ _id: { $gt: 22 } }, { sort: { _id: 1 }, limit: 2 }), [23, 24]);
+  assert.deepEqual(await scanIds({ _id: { $lt: 43 } }, { sort: { _id: -1 }, limit: 2 }), [42, 41]);
+  assert.equal(await countCalls(), initialCount);
+  assert.deepEqual(await scanIds({ _id: { $gt: 28 } }, { sort: { _id: 1 }, limit: 2 }), [29, 30]);
+  assert.equal(await countCalls(), initialCount + 1);
+});
+
 for (const key of [
   { _id: 1 },
   { _id: 'hashed' },

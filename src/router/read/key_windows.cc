@@ -81,6 +81,23 @@ IntervalSet KeyWindows::take_window(document::Direction direction) {
   return {std::move_iterator(window.begin()), std::move_iterator(window.end())};
 }
 
+IntervalSet KeyWindows::take_ranges(const routing::RoutingTable& table,
+                                    document::Direction direction, int range_count) {
+  CHECK(is_one_interval());
+  document::KeyInterval& rest = selection_.intervals.front();
+  document::KeyInterval window = rest;
+  for (; range_count > 0 && !rest.empty(); --range_count) {
+    if (direction == document::Direction::ascending) {
+      rest.min = window.max = std::min<std::string_view>(rest.max, table.find_range(rest.min).max);
+    } else {
+      rest.max = window.min =
+          std::max<std::string_view>(rest.min, table.find_range_below(rest.max).min);
+    }
+  }
+  if (rest.empty()) begin_index_ = end_index_;
+  return {std::move(window)};
+}
+
 std::string KeyWindows::make_filter(const IntervalSet& window) const {
   if (selection_.is_exact) return {};
   // The keys of a value are those that begin with its own.

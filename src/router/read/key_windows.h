@@ -50,6 +50,13 @@ class KeyWindows {
   bool empty() const { return begin_index_ == end_index_; }
   // Removes the first window in `direction`. Requires !empty().
   IntervalSet take_window(document::Direction direction);
+  // True if the filter selects exactly one interval, of which some remains.
+  bool is_one_interval() const {
+    return is_exact() && selection_.intervals.size() == 1 && !empty();
+  }
+  // Removes the part of that interval that lies in its first `range_count` ranges in `direction`.
+  IntervalSet take_ranges(const routing::RoutingTable& table, document::Direction direction,
+                          int range_count);
   // Returns a filter, or no bytes, that equals the whole filter within `window`. Requires
   // is_divided().
   std::string make_filter(const IntervalSet& window) const;

@@ -1,6 +1,7 @@
 #include "router/read/shard_scan.h"
 
 #include <algorithm>
+#include <array>
 #include <limits>
 
 #include "query/projection.h"
@@ -18,6 +19,8 @@ namespace {
 // A batch has this many more documents for each such size of its filter.
 constexpr std::size_t min_long_filter_bytes = 2 * kibibyte;
 constexpr std::size_t long_filter_documents = 256;
+// Of the first windows of a scan that begins with few ranges. The next has all others.
+constexpr std::array first_range_counts = {1, 4};
 
 }  // namespace
 
@@ -206,12 +209,20 @@ Task<Status> ShardScan::plan_windows(Context& context) {
   // Only a scan has the shard check the time for the router's stages.
   reads_by_key_ = windows_.are_document_keys() && has_free_plan && scan_.sort().empty() &&
                   scan_.stages().empty() && !scan_.uses_router_time() && collation.is_simple();
+  // Otherwise every shard would send as many documents as the limit.
+  begins_with_few_ranges_ = is_ordered_ && key_direction_ && scan_.limit() > 0 && has_free_plan &&
+                            scan_.stages().empty() && windows_.is_one_interval();
+  opened_window_count_ = 0;
   co_return {};
 }
 
 void ShardScan::open_window(ShardPartitioner& partitioner) {
+  const document::Direction direction = key_direction_.value_or(document::Direction::ascending);
+  const std::size_t window_index = opened_window_count_++;
   IntervalSet window =
-      windows_.take_window(key_direction_.value_or(document::Direction::ascending));
+      begins_with_few_ranges_ && window_index < first_range_counts.size()
+          ? windows_.take_ranges(*view_.table, direction, first_range_counts[window_index])
+          : windows_.take_window(direction);
   if (windows_.is_divided()) window_filter_ = windows_.make_filter(window);
   // The first stream takes over what is yet to be sorted, so that a limit bounds all of it.
   std::vector<ScanStream> earlier_streams = std::exchange(streams_, {});
@@ -330,7 +341,8 @@ messages::ScanRequest ShardScan::make_request(const Dispatcher& dispatcher,
   messages::ScanRequest request = scan_;
   dispatcher.fill_header(*view_.table, stream.part.shard, *request.mutable_header());
   if (!can_omit_filter_) request.set_filter(get_window_filter());
-  if (windows_.is_divided()) request.set_hint(KeyWindows::make_key_order_hint());
+  if (windows_.is_divided() || begins_with_few_ranges_)
+    request.set_hint(KeyWindows::make_key_order_hint());
   request.set_is_filter_implied(windows_.is_exact());
   // The documents of a sole stream need no sort keys: they precede those of its successors.
   request.set_packs_documents(allows_packing_ && !spilled_sort_ &&

@@ -119,6 +119,9 @@ class ShardScan final : public DocumentSource {
   bool can_omit_filter_ = false;
   // Each interval is one document key, which a GetRequest reads from the shard's cache.
   bool reads_by_key_ = false;
+  // The limit is probably reached in the first ranges, so the first windows have only those.
+  bool begins_with_few_ranges_ = false;
+  std::size_t opened_window_count_ = 0;
   std::vector<ScanStream> streams_;
   // Set once the buffers have exceeded their memory. It then receives all remaining documents.
   std::unique_ptr<SpilledSort> spilled_sort_;
