@@ -82,6 +82,8 @@ The files describe the code at the time of the decision. [bugs/](bugs) has one w
 
 - [The router's path for one request](router_request_path.md)
 - [A router's point commands as steps](router_steps.md)
+- [Other requests, through a real driver](driver_workloads.md)
+- [Hot keys, hot ranges and reconnections](surges.md)
 - [Refreshing routers' maps](routing_refresh.md)
 - [A router under overload](router_overload.md)
 - [Large requests on a router's loop](router_neighbours.md)

@@ -1,0 +1,25 @@
+# Other requests, through a real driver
+
+## Problem
+
+The main job's cost says nothing about batches, lists of keys or scans, and none of them may cost more than in release 0.2.0. `waybill bench` can send them, but its requests are ours.
+`benchmarks/driver_workloads.js` sends 15 kinds through the Node driver, with documents of 300 bytes to 100 KB and a skew that no change was tuned on. No other driver was measured.
+
+## Method
+
+| Form | Outcome |
+|---|---|
+| The binaries take turns for a second each | On a quiet guest, the ratios were between 0.74 and 1.48, and those of one workload changed sides between sizes. The driver gets faster while it is compiled, and its rate decides how many requests share a wake-up. |
+| **They take turns for each operation** | On a busy host, 20 of 30 ratios were within 6% of one. The outliers were mostly first rows, which paid for the write-back of the load, so the script now pauses after loading. |
+
+One driver process sends only a few thousand requests a second in a closed loop. No node is paced then, and wake-ups are most of the cost: routers were up to 15% cheaper than in 0.2.0, and the totals
+about equal. So this benchmark finds regressions and wasted work. It does not show the gains of the point path.
+
+## The worst gap
+
+A scan of 60 documents of 3 KB in key order took 2,840 µs on 3 shards, against 823 for an `$in` of about 15. Ranges are interleaved, so every shard owns later keys, and each sent 60 documents. The cost grew with the cluster.
+
+A scan with a limit, in key order, whose filter is exactly one interval of keys, now reads its first range alone, then the next four, and then the rest. On 6 shards it fell from 5,420 to 1,920 µs. A scan that
+does not reach its limit in five ranges takes two more rounds. With any other filter the first range may hold few matches, so all shards are still asked at once.
+
+An `$in` before 60 shards costs a router about 300 µs for 13 calls, of which their messages alone take an estimated 170. [Three smaller changes](router_steps.md#cold-memory-and-repeated-fields) concern it and follower reads.
