@@ -21,6 +21,7 @@ const openCommands = [
 const sessionCommands = [
   ...['getMore', 'killCursors', 'startSession', 'refreshSessions', 'endSessions', 'killSessions'],
   ...['listCommands', 'listDatabases', 'renameCollection', 'isdbgrid', 'dataSize'],
+  ...['commitTransaction', 'abortTransaction'],
 ];
 const listCommands = ['listCollections', 'listIndexes', 'collStats', 'dbStats'];
 const readCommands = ['find', 'aggregate', 'count', 'distinct', 'explain'];
