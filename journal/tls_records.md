@@ -61,3 +61,8 @@ The fuzzer found nothing in 54,000 runs. It finds at once a layer that keeps its
 
 In a paired profile with TLS, a router had 7 µs more user time: 2.5 in AES-GCM, 1.5 in first loads of OpenSSL's cipher contexts, and 1 in its look-ups of parameters. Calling the provider's
 functions directly would avoid the last two. That was not built, since it would add to the security-critical code that is ours.
+
+## The layer's own gain
+
+One binary ran the router slice with TLS and logins on a quiet 32-core guest, twice for 5 s with each kind of records. Routers took **54.5 and 53.4 µs** per operation with `TlsRecords`, and
+71.8 and 71.4 with OpenSSL's records. That is a quarter of a router's time, so the layer stays.
