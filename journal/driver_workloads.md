@@ -20,6 +20,6 @@ about equal. So this benchmark finds regressions and wasted work. It does not sh
 A scan of 60 documents of 3 KB in key order took 2,840 µs on 3 shards, against 823 for an `$in` of about 15. Ranges are interleaved, so every shard owns later keys, and each sent 60 documents. The cost grew with the cluster.
 
 A scan with a limit, in key order, whose filter is exactly one interval of keys, now reads its first range alone, then the next four, and then the rest. On 6 shards it fell from 5,420 to 1,920 µs. A scan that
-does not reach its limit in five ranges takes two more rounds. With any other filter the first range may hold few matches, so all shards are still asked at once.
+does not reach its limit in five ranges takes two more rounds. With any other filter the first range may hold few matches, so all shards are still asked at once. So they are with `allowPartialResults`, which would otherwise wait for an unavailable shard in each round.
 
 An `$in` before 60 shards costs a router about 300 µs for 13 calls, of which their messages alone take an estimated 170. [Three smaller changes](router_steps.md#cold-memory-and-repeated-fields) concern it and follower reads.

@@ -209,9 +209,11 @@ Task<Status> ShardScan::plan_windows(Context& context) {
   // Only a scan has the shard check the time for the router's stages.
   reads_by_key_ = windows_.are_document_keys() && has_free_plan && scan_.sort().empty() &&
                   scan_.stages().empty() && !scan_.uses_router_time() && collation.is_simple();
-  // Otherwise every shard would send as many documents as the limit.
+  // Otherwise every shard would send as many documents as the limit. Partial results must not wait
+  // for an unavailable shard in each window.
   begins_with_few_ranges_ = is_ordered_ && key_direction_ && scan_.limit() > 0 && has_free_plan &&
-                            scan_.stages().empty() && windows_.is_one_interval();
+                            scan_.stages().empty() && windows_.is_one_interval() &&
+                            !allows_partial_results_;
   opened_window_count_ = 0;
   co_return {};
 }
