@@ -90,3 +90,9 @@ otherwise a stream would hide an unreachable shard.
 
 A feed that has changes polls every shard with all of its scopes, so thousands of distinct scopes beside a busy one make those requests large. That case, 60 shards and the delay of
 events were not measured.
+
+### Behind 200 routers
+
+`benchmarks/fan_out.js --idle-streams 3000` measures the main job before, with and after the streams. A primary's cost depends on the number of routers, so the one run so far had one shard and 200 routers, on three CPUs
+of a busy host at 4,000 operations/s. The primary took 62.6 µs per operation with the streams and 60.8 without. That is 7 ms of CPU time a second, about 2% of a primary at its design load, and within that host's noise. The routers
+took 370 ms more a second. Their two CPUs were too few to show how prompt events are, and 60 shards remain unmeasured.
