@@ -144,7 +144,7 @@ Task<> Connection::serve() {
         prefetch_bytes(this, sizeof(*this));
         progress = runner->resume_command(std::move(task_status));
       }
-      prefetch_bytes(stream_.get(), sizeof(Stream));
+      if (stream_) prefetch_bytes(stream_.get(), sizeof(Stream));
       outcome = runner->finish_command(progress.take_status());
       return_runner(services_, std::move(runner));
       if (outcome.is_shed && !services_.refusal_pacer.try_send_refusal()) co_await delay_refusal();
