@@ -53,6 +53,14 @@ class CompressedMoveTest : public MigrationTest {
     for (std::int32_t id = 0; id < document_count; ++id)
       ASSERT_EQ(send_write(0, make_write(make_insert(id, fields)))->count(), 1);
   }
+
+  Task<> write_after_first_run(std::optional<Result<messages::WriteReply>>& reply) {
+    while (world_.get_probe_count("shard_compressed_run_logged") == 0)
+      co_await sleep_for(runtime_, 100us);
+    messages::WriteRequest request = make_write(make_increment(0));
+    *request.mutable_header() = make_header();
+    co_await store_write_reply(0, std::move(request), reply);
+  }
 };
 
 TEST_F(CompressedMoveTest, LogsFewerBytesThanTheDocumentsAndSurvivesARestart) {
@@ -71,14 +79,7 @@ TEST_F(CompressedMoveTest, LogsFewerBytesThanTheDocumentsAndSurvivesARestart) {
 TEST_F(CompressedMoveTest, AChangeDuringTheCopyReplacesTheCopiedIndexEntry) {
   std::optional<Result<messages::WriteReply>> reply;
   TaskGroup tasks(runtime_);
-  const auto write_after_first_run = [&]() -> Task<> {
-    while (world_.get_probe_count("shard_compressed_run_logged") == 0)
-      co_await sleep_for(runtime_, 100us);
-    messages::WriteRequest request = make_write(make_increment(0));
-    *request.mutable_header() = make_header();
-    co_await store_write_reply(0, std::move(request), reply);
-  };
-  tasks.spawn(write_after_first_run());
+  tasks.spawn(write_after_first_run(reply));
   move_range(0, {});
   ASSERT_TRUE(reply && reply->ok());
   EXPECT_EQ(*read_counter(1, 0), 1);
