@@ -27,5 +27,17 @@ from the beginning after an interruption. At 4 TB, each takes hours, so an inter
 ## Result
 
 [The manual](../docs/performance.md#backup-and-restore) has the figures. The earlier ones above are of another host and method, and the gain of each change alone was not measured.
-All three goals are missed. A restore inserts through each primary's log, and probably needs files that members ingest. A roll-forward cannot be continued, and
-there is no object storage.
+All three goals are missed. A restore now logs [compressed runs](fast_moves.md#restores).
+
+## Continuing a roll-forward
+
+With `--resume`, a record lists the finished sources, the durable size of each temporary partition and the replayed partitions. An unfinished source is read again from its start, which is harmless
+because the replay ignores a repeated change. Each block of a partition now carries its own size and checksum; a list of them in the record would have had 64 million elements at 4 TB. The syncs are the price, so
+they happen only with that option, every 30 s. `RollForwardTest` cuts the power at each call. It passed while the command could not resume at all, because the command's lock refused the directory first; only a process test showed that.
+
+A profile of a roll-forward has a quarter of its time in decompression. A shard's archive is read three times, each on one thread: for its end, for its size, and for its changes. Estimating the size from the frames' headers
+would save one pass, and was not built.
+
+## Object storage
+
+Not built. Debian 12 has no maintained C or C++ client for S3, and the binary links everything but libc statically.

@@ -40,3 +40,34 @@ guarantees: a migration reads any later state, a re-keying fixed snapshots, and 
 
 A rebuild copied all files and then read them again to verify them, and both passes paid the I/O budget. Each file is now verified as soon as it is complete. The verification
 trails the paced copy, so it needs no budget of its own.
+
+## Restores
+
+A restore spent 41% of the members' CPU time in the same write-back compression. Its documents are clients' inserts, though: the archive must hold them, and a client may write the same keys.
+
+| Option | Assessment |
+|---|---|
+| Mark the new collection's ranges as lost, and load them as `restore --shard` does | Not built. Backups refuse a shard with lost ranges, so restoring one collection would stop them. The archive would not see the documents. |
+| Pack the ordinary write path's inserts into runs | Not built. A step ends after a quantum, at about 20 documents, and each entry would repeat the dictionary. |
+| **A request that logs a run with one change record per document, and skips whatever is not a plain insert** | Chosen. The command sends the skipped documents as ordinary writes, so it needs no rules of its own for fences, locks, duplicates or indexes. |
+
+The primary also stages each document by itself, without logging it. So pending writes, snapshots, a migration's changes and the counts see ordinary inserts, while every store gets only the run.
+The request has no retry records. After a failure, the command writes that batch with duplicates ignored, as a resumed restore does.
+
+A roll-forward divides its documents by hash, so the runs of its files overlap. Beyond 16 overlapping runs, a memtable inserts the documents one by one, and they are compressed again.
+
+## Results
+
+CPU time is from one profile each, on 4 CPUs of a busy guest.
+
+| | Before | With compressed runs |
+|---|---|---|
+| A move of 768 MiB: all nodes, ms per MiB | 36 | 20 |
+| A restore of 586 MiB: the three members, ms per MiB | 31 | 16 |
+
+On an idle guest, beside 25,000 operations/s, the first unthrottled move with runs reached only **50 MiB/s**, at a write p99 of 15.8 ms. I had expected the CPU time to be the limit. That rate is close to what the
+I/O budget's minimum allows. The budget halves while log syncs take twice their baseline, and a sync that carries a run of 256 KiB does so by itself. This cause is inferred, because the run did not record the budget; the
+benchmark now does. A migration may now add 2 ms to the mean, and each run is released at once instead of waiting for the clients' batch. **Neither change has been timed, so the target of 200 MiB/s is not shown,
+and the default limit stays at 24 MiB/s.** The fence's protocol is unchanged, and its length was not measured again.
+
+In the same run, a rebuild reached 398 MiB/s of documents, or 189 MiB/s of files, at a write p99 of 11.9 ms. The earlier code was not timed there, so the gain of the overlapped verification is not known.
