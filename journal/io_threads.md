@@ -91,6 +91,13 @@ I had assumed that a busy loop always gains from losing its sockets. Behind 6 ro
 
 The generator was up to 88% busy, so the latencies are doubtful. From three requests per read of a socket, threads now start only at 90% of a CPU.
 
+## Threads of a member that is not paced
+
+At 75,000 operations/s the threads took 26 to 29 µs per operation behind routers that were not paced, and 11 behind paced ones. On 8 CPUs the difference is more than a core.
+They now read their sockets every 0.3 ms while the state loop is busy even without them. With two threads at 50,000 operations/s on the busy host, that took their time from 12.3 and 11.4 µs to
+8.5 and 7.8, and their wake-ups from 24,000 a second to 4,700. The host was too busy to compare latencies. Below that load they stay unpaced, because a closed loop
+would lose throughput with no queue to hide the delay.
+
 ## Data races
 
 `scripts/check_races.sh cluster` found none in real processes under faults, with and without TLS, and it reports a counter that I made both threads increment. It first

@@ -48,6 +48,7 @@ Whatever takes long must not be found late, or the write would miss its batch an
 | A stale version, a fence, or a document that is not cached | The write is not queued. |
 | More than 1% of the requests wait for the disk | None is queued. |
 | An insert's or a new session's key has to be read from the disk | The batch waits for it, for up to a tick. I had missed this case, and the unit test found it. |
+| The loop has a backlog | The queue resumes as a timer does, ahead of it, and stops yielding after 1.5 ms. The first version waited behind all connections once per slice. |
 | An urgent entry leaves in between | The queued writes keep their time. |
 
 ## What failed

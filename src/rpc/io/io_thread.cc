@@ -36,7 +36,6 @@ void ProxyStream::set_socket(IoThread& thread, std::unique_ptr<DetachedStream> s
   thread.streams_[id_] = this;
   thread.post_to_host(
       [id = id_, owned = std::move(socket)](SocketHost& host) { host.add_stream(id, *owned); });
-  if (std::exchange(allows_pacing_, false)) allow_pacing();
   request_flush();
 }
 
@@ -51,11 +50,6 @@ void ProxyStream::handle_return(std::unique_ptr<DetachedStream> socket) {
   if (!socket) return request_flush();
   thread_->streams_.erase(id_);
   handler(std::move(socket));
-}
-
-void ProxyStream::allow_pacing() {
-  if (std::exchange(allows_pacing_, true)) return;
-  thread_->post_to_host([id = id_](SocketHost& host) { host.allow_pacing(id); });
 }
 
 void ProxyStream::request_flush() {

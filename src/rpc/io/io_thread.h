@@ -33,7 +33,6 @@ class ProxyStream final : public Stream, public ListHook<> {
   // During handle_data, when the thread read the input, or no_deadline if that is unknown.
   MonotonicTime get_input_time() const { return input_time_; }
 
-  void allow_pacing() override;
   std::size_t get_unsent_bytes() const override {
     return get_pending_bytes() + output_window_.get_excess_bytes();
   }
@@ -56,7 +55,6 @@ class ProxyStream final : public Stream, public ListHook<> {
   FlowWindow input_window_;
   FlowWindow output_window_;
   MonotonicTime input_time_ = no_deadline;
-  bool allows_pacing_ = false;
   bool is_delivery_requested_ = false;
   // Output has been written since the last handle_drain.
   bool is_drain_due_ = false;

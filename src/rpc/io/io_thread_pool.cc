@@ -12,10 +12,19 @@ constexpr Duration window_duration = 100ms;
 // Routers' ticks already batch each connection's requests, so a thread's ticks only save wake-ups.
 // A busy member needs the rest of the latency budget for its queues.
 constexpr Duration max_pacing_period = 1ms;
+// While the member is not paced, but its loop is busy even without sockets. Requests then queue for
+// the loop about this long in any case, and without ticks the threads wake for almost each of them.
+constexpr Duration min_pacing_period = 300us;
 // Consecutive jobs go to one thread, so that they share a wake-up.
 constexpr std::uint64_t consecutive_job_count = 16;
 constexpr std::size_t max_thread_job_count = 64;
 constexpr Duration start_retry_delay = 10s;
+
+Duration select_thread_period(const Pacer& pacer, bool is_loop_busy) {
+  if (pacer.is_paced()) return std::min(pacer.get_period(), max_pacing_period);
+  const bool is_pacing_enabled = pacer.get_window_end() != no_deadline;
+  return is_pacing_enabled && is_loop_busy ? min_pacing_period : Duration();
+}
 
 }  // namespace
 
@@ -58,9 +67,8 @@ Task<> IoThreadPool::control_threads() {
                                   : balance_streams(used_thread_count_);
 
     const std::vector<std::size_t> counts = count_streams();
-    const Pacer& pacer = runtime_.get_pacer();
     const Duration period =
-        pacer.is_paced() ? std::min(pacer.get_period(), max_pacing_period) : Duration();
+        select_thread_period(runtime_.get_pacer(), controller_.should_move_jobs());
     for (std::size_t index = 0; index < threads_.size(); ++index) {
       threads_[index]->set_pacing_period(counts[index] > 0 ? period : Duration());
     }

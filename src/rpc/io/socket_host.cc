@@ -7,6 +7,7 @@ class SocketHost::Socket final : StreamHandler {
   Socket(SocketHost& host, StreamId id, std::unique_ptr<Stream> stream)
       : host_(host), id_(id), stream_(std::move(stream)) {
     stream_->set_handler(*this);
+    stream_->allow_pacing();
   }
 
   Stream& get_stream() { return *stream_; }
@@ -111,10 +112,6 @@ void SocketHost::handle_batch(const StreamBatch& batch) {
     sender_.get_batch().jobs.push_back(job);
     sender_.request_flush();
   }
-}
-
-void SocketHost::allow_pacing(StreamId id) {
-  if (Socket* socket = find_socket(id)) socket->get_stream().allow_pacing();
 }
 
 void SocketHost::close_stream(StreamId id) { sockets_.erase(id); }

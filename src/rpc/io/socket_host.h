@@ -33,7 +33,6 @@ class SocketHost {
   // These ignore a stream that has been closed.
   void add_stream(StreamId id, DetachedStream& stream);
   void handle_batch(const StreamBatch& batch);
-  void allow_pacing(StreamId id);
   void close_stream(StreamId id);
   void return_stream(StreamId id);
 

@@ -14,6 +14,8 @@ namespace {
 constexpr std::size_t max_queued_count = 40;
 // The writes whose cache misses overlap. They take about a quantum.
 constexpr std::size_t slice_count = 8;
+// A saturated loop's turns are long, and the batch must not wait for one per slice.
+constexpr Duration max_yielding_duration = 1500us;
 
 }  // namespace
 
@@ -80,9 +82,13 @@ Task<> WriteQueue::drain_queue() {
   const replication::BatchHold hold = context_.replica.hold_next_batch();
   co_await queue_full_.wait(hold.get_due_time());
   is_draining_ = true;
+  const Scheduler& scheduler = runtime_.get_scheduler();
+  const MonotonicTime yield_end_time = scheduler.get_recent_time() + max_yielding_duration;
   while (!turns_.empty()) {
-    // The tick's reads start their quorum exchange first, and are answered between two slices.
-    co_await yield(runtime_);
+    // The tick's reads start their quorum exchange first, and are answered between two slices. A
+    // timer resumes in the next turn too, but unlike a yield it precedes a backlog of requests.
+    if (scheduler.get_recent_time() < yield_end_time)
+      co_await sleep_until(runtime_, scheduler.get_recent_time());
     run_slice();
   }
   // An insert or a new session may have to read the disk. The next batch would be far too late.

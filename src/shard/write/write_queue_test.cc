@@ -83,6 +83,29 @@ TEST_F(WriteQueueTest, UrgentBatchDoesNotDelayQueuedWrites) {
   expect_completion_within_one_batch();
 }
 
+// Keeps a point task ready for `duration`, as a connection with a backlog does.
+Task<> occupy_loop(Runtime& runtime, Duration duration) {
+  const MonotonicTime end_time = runtime.get_deadline_after(duration);
+  while (runtime.get_monotonic_time() < end_time) co_await yield_if_needed(runtime);
+}
+
+TEST_F(WriteQueueTest, QueuedWritesPrecedeABacklog) {
+  Runtime& shard_runtime = shards_[0]->get_runtime();
+  world_.get_host("shard0").cpu_costs.per_resumption = 5us;
+  TaskGroup backlog(shard_runtime, WorkClass::point);
+  // A batch has just been released, so the next writes are still queued when the backlog begins.
+  expect_completion_within_one_batch();
+  const std::uint64_t initial_count = count_queued_writes();
+  start_increments(32, 50us);
+  world_.run_for(2ms);
+  ASSERT_EQ(count_queued_writes(), initial_count + 32);
+  ASSERT_EQ(writes_.get_task_count(), 32);
+  for (int index = 0; index < 200; ++index) backlog.spawn(occupy_loop(shard_runtime, 200ms));
+  ASSERT_TRUE(world_.run_until([&] { return writes_.get_task_count() == 0; }));
+  // One rotation through the backlog takes 20 ms, and the queue must not add one per slice.
+  EXPECT_LT(max_latency_, 5 * pacing_period + 30ms);
+}
+
 TEST_F(WriteQueueTest, StaleWriteIsRefusedWithoutWaiting) {
   --version_;
   const std::uint64_t initial_count = count_queued_writes();
