@@ -23,7 +23,8 @@ AdministrationWorkload::AdministrationWorkload(Cluster& cluster, Recorder& recor
                          {"balancer", 3, &AdministrationWorkload::toggle_balancer},
                          {"add_shard", 1, &AdministrationWorkload::add_shard},
                          {"remove_shard", 2, &AdministrationWorkload::remove_shard},
-                         {"replace_member", 3, &AdministrationWorkload::replace_member}}),
+                         {"replace_member", 3, &AdministrationWorkload::replace_member},
+                         {"add_non_voting", 2, &AdministrationWorkload::add_non_voting_member}}),
       tasks_(cluster.get_client_runtime()) {
   DRAW_PARAMETER(source, parameters_, operator_count, 1, 2, 3);
   DRAW_PARAMETER(source, parameters_, max_operator_pause, 50ms, 300ms, 1s);
@@ -152,13 +153,39 @@ Task<> AdministrationWorkload::remove_shard(Client& client, std::string /*collec
   }
 }
 
+Task<> AdministrationWorkload::add_non_voting_member(Client& /*client*/,
+                                                     std::string /*collection*/) {
+  const std::vector<std::string> set_names = cluster_.get_set_names();
+  const std::string& set_name = random_.choose_element(set_names);
+  const Process* primary = cluster_.find_primary(set_name);
+  if (non_voting_member_ != nullptr || primary == nullptr ||
+      ClusterVersion{primary->get_status().replica_set().cluster_version()} <
+          ClusterVersion::release_0_3) {
+    co_return;
+  }
+  non_voting_member_ = &cluster_.start_successor(set_name);
+  replication::ChangeMembersRequest request;
+  request.mutable_added()->set_name(non_voting_member_->get_name());
+  request.mutable_added()->set_address(non_voting_member_->get_address());
+  request.mutable_added()->set_is_non_voting(true);
+  request.set_timeout_ms(500);
+  Runtime& runtime = cluster_.get_client_runtime();
+  while (true) {
+    const auto reply = co_await cluster_.get_set_client(set_name).call_primary_idempotent(
+        replication::change_members_method, request, runtime.get_deadline_after(1s));
+    if (reply.ok()) break;
+    co_await sleep_for(runtime, 100ms);
+  }
+  WAYBILL_PROBE(runtime, "non_voting_member_added");
+}
+
 Task<> AdministrationWorkload::replace_member(Client& /*client*/, std::string /*collection*/) {
   if (std::exchange(has_replaced_member_, true)) co_return;
   const std::vector<std::string> set_names = cluster_.get_set_names();
   const std::string& set_name = random_.choose_element(set_names);
   const std::vector<Process*> members = cluster_.get_members(set_name);
   Process& removed = *random_.choose_element(members);
-  if (removed.is_retired()) co_return;
+  if (removed.is_retired() || &removed == non_voting_member_) co_return;
   const Process& added = cluster_.start_successor(set_name);
   replication::ChangeMembersRequest request;
   request.mutable_added()->set_name(added.get_name());

@@ -39,6 +39,7 @@ class AdministrationWorkload {
   Task<> toggle_balancer(Client& client, std::string collection);
   Task<> add_shard(Client& client, std::string collection);
   Task<> remove_shard(Client& client, std::string collection);
+  Task<> add_non_voting_member(Client& client, std::string collection);
   Task<> replace_member(Client& client, std::string collection);
 
   std::string draw_bound(const CollectionLayout& layout);
@@ -51,6 +52,7 @@ class AdministrationWorkload {
   WeightedChoice<Command> commands_;
   // Each kind of topology change happens at most once per run.
   bool has_added_shard_ = false;
+  const Process* non_voting_member_ = nullptr;
   bool has_replaced_member_ = false;
   std::optional<std::string> removed_shard_;
   std::deque<Client> clients_;
