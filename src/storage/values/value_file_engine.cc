@@ -423,7 +423,7 @@ EngineStatistics ValueFileEngine::run_maintenance(bool is_disk_full) {
 
 Status ValueFileEngine::take_background_damage() {
   RETURN_IF_ERROR(key_engine_->take_background_damage());
-  const std::scoped_lock lock(mutex_);
+  const std::scoped_lock lock(damage_mutex_);
   return std::exchange(damage_, {});
 }
 
@@ -437,7 +437,7 @@ void ValueFileEngine::verify_file_sizes() {
     next_verified_number_ = next->first + 1;
     Status verified = next->second->verify_size(directory_);
     if (verified.ok() || verified.error().code != ErrorCode::corruption) continue;
-    const std::scoped_lock lock(mutex_);
+    const std::scoped_lock lock(damage_mutex_);
     damage_ = std::move(verified);
   }
 }

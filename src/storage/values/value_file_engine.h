@@ -144,6 +144,9 @@ class ValueFileEngine final : public Engine {
   std::vector<std::shared_ptr<const ValueFile>> retired_files_;
   std::uint64_t relocated_bytes_ = 0;
   std::uint64_t collected_file_count_ = 0;
+
+  // The loop thread takes it, and must not wait for the estimator under mutex_. Guards damage_.
+  std::mutex damage_mutex_;
   // For the next take_background_damage.
   Status damage_;
 };

@@ -7,8 +7,11 @@
 namespace waybill::storage {
 namespace {
 
-// A larger value takes too long on the loop thread, and delays the other keys of a batch.
+// A larger value takes too long on the loop thread.
 constexpr std::size_t max_small_value_bytes = 32 * kibibyte;
+// More would delay the other keys of a batch, and stay in the thread's memory.
+constexpr std::size_t max_batched_value_bytes = 128 * kibibyte;
+constexpr std::size_t max_batch_record_bytes = mebibyte;
 // A scan reads ahead by half of what it has visited, within these bounds.
 constexpr std::size_t min_window_entries = 4;
 constexpr std::size_t min_streaming_window_entries = 64;
@@ -187,13 +190,16 @@ class ValueSnapshot final : public EngineSnapshot {
                        std::span<std::optional<Value>> values) const {
     RecordBatch batch(*state_, get_thread_memory());
     std::vector<std::size_t> key_indexes;
+    std::size_t record_bytes = 0;
     for (std::size_t index = 0; index < keys.size(); ++index) {
       const std::optional<ValuePointer> pointer = find_pointer(values[index].value_or(nullptr));
       if (!pointer) continue;
-      if (is_large(*pointer)) {
+      if (std::max(pointer->size, pointer->value_bytes) > max_batched_value_bytes ||
+          record_bytes + pointer->size > max_batch_record_bytes) {
         values[index].reset();
         continue;
       }
+      record_bytes += pointer->size;
       batch.add_pointer(*pointer);
       key_indexes.push_back(index);
     }
