@@ -32,6 +32,8 @@ The files describe the code at the time of the decision. [bugs/](bugs) has one w
 - [Freeing removed ranges, and files cut at range bounds](reclamation.md)
 - [What a member does with damaged data](damage.md)
 - [Value files](value_files.md)
+- [Compressing a document once](compress_once.md)
+- [Deltas for long documents](deltas.md)
 - [Exact document counts](exact_counts.md)
 - [Staying on RocksDB 7.8.3](rocksdb_version.md)
 - [Suspected storage bugs that did not reproduce](suspected_storage_bugs.md)

@@ -37,3 +37,18 @@ three. An unreadable file made a crash loop, and an entry that failed to apply m
 - A follower rebuilt only from the primary. A damaged primary that needed this follower for its first commit could not hand over:
   1 seed in 1,500. A refused rebuild now tries another member.
 - Twice a test's damage vanished, because the block was still in the block cache. A compaction then even wrote the intact copy.
+
+## Damage at the start
+
+A store with a missing or truncated file did not open, and such a member is no source for a merge. Three members that each lacked another file therefore had no primary, although two of them held each
+document. The same truncation a moment after the start was repaired.
+
+| What is damaged | Now |
+|---|---|
+| A value file | It opens on its first use, and each read tries again. The start only lists the directory, and 256 sizes are checked each second. |
+| A table file | RocksDB opens a second time without `paranoid_checks`, and then fails only the reads of that file's range. Not if a file is missing while another is unlisted: the MANIFEST may then lack records, and opening would delete their files. |
+| A value that the member loads before it joins | Those of replication, of a shard's catalog and transactions, and all of the config service's stay out of the value files. |
+| The MANIFEST, a table file of level 0, or the block of the catalog or a dictionary | The store still does not open. A file of level 0 spans nearly all keys, so little would be readable. |
+
+An install had relied on the opening to notice a missing file of a copy, and now asks for the damage. Failed openings of a table count as failed reads of a scan, because RocksDB
+[drops some errors](rocksdb_version.md). I could not make a test fail without that.

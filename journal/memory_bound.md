@@ -53,3 +53,18 @@ clock. The shares fell to 1.0, 1.4 and 3.8% (one profile of 20 s each, with a po
 
 That was **reverted**. CPU timers expire only on scheduler ticks, and on guests with 3 cores, replacements of 15 MiB peaked at 367, 362 and 342 MiB of the 370
 allowed. With a poll every 4 ms of CPU time, they peaked at 343, 371 and 353. On the wall clock again, a guest with 4 cores had 366 and 353, so the clock may not be the cause. A large cache leaves more headroom, and so polls less often.
+
+## Thread caches
+
+Members limited to 146 and 195 MiB were killed in `benchmarks/steady_state.js`, during its final index build. I suspected the build's sort buffer, the prefaulting, and dirty pages of the page cache. But a heap
+profile had 51 MB of live blocks at 140 MiB of resident memory. jemalloc's statistics had the rest: 120 MB in the caches of 43 threads. Those are sized for the event loop, and a semaphore had woken the
+32 read threads in rotation, so each filled its own. That broke the bound at any `cache_bytes` below about 1 GiB, by calculation. `benchmarks/memory.js` has too few concurrent misses to show it.
+
+| Option | Assessment |
+|---|---|
+| Smaller caches for all | jemalloc 5.3 has one size for every thread, and the loop's saves 1.6% of the CPU time |
+| A flush after each job | The next allocation refills hundreds of blocks |
+| No cache on any pool thread | A write-back's frees would take the lock that the loop needs, one at a time |
+| **A job wakes the first idle thread. A pool that waits for the disk has caches on its first two only. A thread flushes its own after a second without work.** | The caches held 10 to 18 MB, and the same run peaked at 126 MiB with the binary |
+
+The sort buffer is now at most a sixteenth of `cache_bytes`; its share of that gain was not measured. In the unit test, 32 read threads kept 200 MB before the change.

@@ -33,8 +33,7 @@ The finished code with each layout, one run each on the busy guest: 400,000 docu
 So about half of the first table's gain at this small size comes from the smaller first level, which also helps table files. A real shard has more levels in either layout. The value files'
 page cache held a part of the data in these runs, so scans from a disk with few IOPS remain unmeasured.
 
-Members limited to 146 and to 195 MiB were killed for their memory in one run each, which did not happen with leveled compaction. Both limits are below the documented bound. The cause was not established:
-the allocator's prefaulting had started in the second, and condensing a log segment adds about 30 MiB in either layout.
+Members limited to 146 and to 195 MiB were killed for their memory in one run each, which did not happen with leveled compaction. The cause was [the allocator's thread caches](memory_bound.md#thread-caches).
 
 ## Where it sits
 
@@ -60,7 +59,7 @@ A failed write of the key engine **may have committed**. Its files therefore sta
 
 Deleting unlisted files at a start is the one step that can destroy data: a damaged MANIFEST can make an older state open, in which newer files look unlisted. The engine opens
 an older state [only if the log continues from it](bugs/torn_manifest_append_stops_set.md), and now also only if each of its value files exists, since a collection may have deleted
-some after the lost record. Nothing is deleted before every listed file has opened.
+some after the lost record. Nothing is deleted while a listed file is missing. [Such a store opens as damaged](damage.md#damage-at-the-start).
 
 ## Garbage collection
 
@@ -83,7 +82,7 @@ so it requests those itself, and stays at most two steps ahead of them.
 | A dictionary per cold file, stored twice | Shared dictionaries in the key engine, for hot files too | 16,000 files of 32 KiB are 500 MB per terabyte. And the dictionary matters most of all, see below. |
 | It replaces `ChunkedValues` | That stays above it | A store must stay readable by 0.2.0 until the upgrade is finalized, and chunks bound a record at 512 KiB. |
 | A scrub checks every pointer | Not built | Only a bug could break invariant 2, and the scan would be of the whole key engine. A `CHECK` before each commit verifies it for the victims' sampled keys, and a read reports a bad pointer as damage. |
-| Deltas for long documents | Not built | A pointer's size is checked exactly, so a longer form can be added. |
+| A bounded chain of deltas for long documents | [One delta beside the pointer](deltas.md) | A chain takes a read for each link. |
 
 ## Finding the garbage
 
@@ -96,7 +95,9 @@ so it requests those itself, and stays at most two steps ahead of them.
 
 The emptiest files are collected while garbage exceeds 25%. Survivors of hot and of cold files are not mixed, since shipments of one age expire together.
 
-**The price:** a range that moves out leaves its garbage spread over every file. Freeing 5% would rewrite the other 95%, so its space returns only at 25%, where compactions freed it at 5%.
+**The price:** a range that moves out leaves its garbage spread over every file. Freeing 5% rewrites the other 95%, so at first its space returned only at 25%. But a store with few updates never gets there.
+The estimator now counts the garbage of ranges apart, and frees it at 5%, as compactions do. It forgets that cause at a restart. Freeing any garbage that has stopped growing would need no cause, but would
+rewrite a slowly changing cold file at every 5%.
 
 ## Compression
 
@@ -132,16 +133,16 @@ expensive. The generator's vocabulary is small, so real documents may gain less.
 A file is in key order, but its keys come from all ranges, so a range of 32,000 documents has two in each of a terabyte's 16,000 files. Three things limit the disk requests of a scan:
 
 - It collects up to 256 pointers, and reads neighbors in a file with one request, and 32 requests at once.
-- Each file notices when scans read it in order, and then reads up to 64 KiB ahead into the page cache. An index build or a backup reads every file that way.
+- Each file notices when scans read it in order, and then has the kernel load up to 512 KiB ahead, half a window before it is needed. The first version extended the read itself by 64 KiB, so each scan waited for its readahead. An index build or a backup reads every file that way.
 - The oldest 16 files are merged in key order once the newer unmerged ones hold a sixteenth of the live bytes. That costs one more copy in a document's life, and keeps documents of one age
   together, so their files still expire whole. Sorting all cold data would be leveled compaction again. Files whose sampled keys do not alternate, as after a move, are left alone.
 
 ## Tests
 
 `ValueFileEngineTest` cuts the power at each file system call of conversions, write-backs, collections, a checkpoint and a start. Deliberate bugs that it or `ValueFilesOnRocksDbTest` catches: no sync of a file,
-unmarked keys, unmarked ranges, a skipped unreadable record, deleting a victim under a snapshot, and opening an earlier state without its files. **A missing sync of the
-directory is not caught:** the simulated disk keeps directory operations in order, and the key engine syncs the same directory. Deleting the files of a commit in doubt was not caught at first; its test was
-strengthened, but that bug has not been tried again.
+unmarked keys, unmarked ranges, a skipped unreadable record, deleting a victim under a snapshot, and opening an earlier state without its files. A missing sync of the
+directory was not caught at first, because the key engine synced the same directory. In the test it now has its own, and removing the sync of a write or of a checkpoint fails. So does deleting the new
+files, or a collection's, of a commit in doubt.
 
 ## Other options
 
