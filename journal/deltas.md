@@ -32,7 +32,15 @@ on a chunked value, and the copies of a replaced value. They missed composing ac
 
 ## Results
 
-RESULTS
+CPU µs of the three members per append, in batches of 50, on a guest with a load average above 130. Three alternating runs; one with `$slice`. `benchmarks/append.js` has this workload.
+
+| | 8 events | 300 events | Ratio | With `$slice`: 8 | 300 |
+|---|---|---|---|---|---|
+| Before | 48, 48, 45 | 1,511, 1,339, 1,107 | 25 to 31 | 58 | 1,673 |
+| After | 48, 52, 54 | 404, 386, 336 | 6.2 to 8.4 | 64 | 1,208 |
+
+**Both miss the target of 4.** The primary wrote 2 KB per append instead of 34. The deltas alone gave 263 µs against 947 in a quieter period, one run each. The second row also has
+[the single compression](compress_once.md), and a `$push` that parses the array once instead of three times, whose own gain is inside the noise.
 
 ## What remains
 
