@@ -96,7 +96,7 @@ so it requests those itself, and stays at most two steps ahead of them.
 The emptiest files are collected while garbage exceeds 25%. Survivors of hot and of cold files are not mixed, since shipments of one age expire together.
 
 **The price:** a range that moves out leaves its garbage spread over every file. Freeing 5% rewrites the other 95%, so at first its space returned only at 25%. But a store with few updates never gets there.
-The estimator now counts the garbage of ranges apart, and frees it at 5%, as compactions do. It forgets that cause at a restart. Freeing any garbage that has stopped growing would need no cause, but would
+The estimator now counts the garbage of ranges apart, and frees it at 5%, as compactions do, once no range has been removed for two minutes. Without that delay a drain would rewrite the rest of the store twenty times. It forgets that cause at a restart. Freeing any garbage that has stopped growing would need no cause, but would
 rewrite a slowly changing cold file at every 5%.
 
 ## Compression

@@ -15,6 +15,9 @@ constexpr double max_full_disk_garbage_share = 0.01;
 // Removed ranges are freed at this share, because the garbage of a store with few updates would
 // never grow further. That collects every file in which they have half of it.
 constexpr double max_range_garbage_share = 0.05;
+// It waits this many calls of advance_time for further ranges. A drain would otherwise rewrite the
+// rest of the store after each such share.
+constexpr std::uint64_t range_collection_delay = 120;
 // Garbage below this part of a full file is never worth a collection.
 constexpr std::uint64_t min_garbage_divisor = 64;
 // A collection goes this far below the limit, so that the next one is not due at once.
@@ -106,6 +109,7 @@ void GarbageEstimator::record_batch(const EngineBatch& batch, std::uint64_t poin
     auto next = keys_.lower_bound(range.begin);
     while (next != keys_.end() && range.is_below_end(next->first)) {
       files_.at(next->second.file_number).range_garbage_bytes += next->second.byte_count;
+      last_range_removal_time_ = time_;
       next = remove_key(next);
     }
   }
@@ -192,6 +196,7 @@ GarbageEstimator::Victims GarbageEstimator::choose_emptiest_files(Candidates fil
 
 GarbageEstimator::Victims GarbageEstimator::choose_files_of_removed_ranges(const Candidates& files,
                                                                            Selection selection) {
+  if (time_ < last_range_removal_time_ + range_collection_delay) return {};
   std::uint64_t file_bytes = 0;
   std::uint64_t garbage_bytes = 0;
   for (const Usage* file : files) {

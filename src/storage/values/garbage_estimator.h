@@ -91,6 +91,7 @@ class GarbageEstimator {
   FileNumber last_requested_number_ = 0;
   // From when removed ranges have reached their limit until their files are collected.
   bool is_freeing_ranges_ = false;
+  std::uint64_t last_range_removal_time_ = 0;
 };
 
 }  // namespace waybill::storage

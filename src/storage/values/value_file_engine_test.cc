@@ -649,6 +649,9 @@ TEST(ValueFileEngineTest, ATenthOfTheValuesIsFreedOnlyIfItWasARange) {
     if (is_range) removal.removed_ranges = {{"k00", "k03"}};
     ASSERT_TRUE(host.write_change(removal).ok());
     host.collect_all();
+    EXPECT_GT(host.engine->get_statistics().garbage_bytes, 0);
+    for (int second = 0; second < 120; ++second) host.engine->run_maintenance(false);
+    host.collect_all();
     EXPECT_EQ(host.engine->get_statistics().garbage_bytes == 0, is_range);
     EXPECT_EQ(host.read_model(), host.model);
   }
