@@ -33,8 +33,29 @@ The five were measured only together, except where a figure follows:
 - A cache entry's hint tells whether the active memtable has its key.
 - The next reused call is prefetched.
 
-Ownership and a range's size are found in arrays of the bounds' first 16 bytes. The second search fell from 0.21 to 0.05 µs per operation in profiles. The first was
+Ownership and a range's size are found in arrays of the bounds' first 16 bytes. The second search fell from 0.21 to under 0.07 µs per operation in profiles. The first was
 not measured, because one shard owns a single interval.
+
+Against commit 6aaca889, commit f6187d83 had ratios of 0.87 and 0.86 on the primary, and 0.91 and 0.88 on the followers. That includes the other changes between them, such as
+edge-triggered sockets. An update makes 27 allocations on three members, against 30. The functions of transactions had 6 of 4,704 samples of the members' loops, which omits their inlined branches.
+
+### Other workloads
+
+The build with the first three rows ran beside release 0.2.0, with one router each and 50,000 shipments. Cells are µs of the loops per request, for 0.2.0 and then for this build, from one period of 3 s.
+
+| Load | Primary | Followers |
+|---|---|---|
+| Batches of 30 scans, 300/s | 551, 500 | 354, 335 |
+| Batches of 30 inserts, 100/s | 847, 747 | 574, 547 |
+| `findAndModify`, 2,000/s | 51, 41 | 26, 23 |
+| Projected reads, 5,000/s | 13.6, 12.4 | 4.3, 4.6 |
+| Reads of up to 30 keys, 1,000/s | 86, 97 | 36, 38 |
+| Range scans, 200/s | 459, 584 | 83, 84 |
+| Follower reads, 5,000/s | 0.4, 0.5 | 9.9, 10.3 |
+| A lone reader; a lone writer | 41, 40; 164, 152 | 23, 24; 130, 126 |
+
+Reads of many keys and range scans were slower, and I did not find out why. The scans also took 254 µs on the read threads against 39, so they probably met value files that were not cached yet. In the
+runs that only wrote, write-backs and garbage collection took more time than the loops.
 
 ### The write queue
 

@@ -188,7 +188,7 @@ TEST_F(AllocationTest, ReadAllocatesNothingOfItsOwn) {
 
 TEST_F(AllocationTest, UpdateAllocatesLittleBeyondWhatMembersKeep) {
   count_allocations([&](int number) { send_insert(number); });
-  EXPECT_LT(count_allocations([&](int number) { send_scan(number); }), 32);
+  EXPECT_LT(count_allocations([&](int number) { send_scan(number); }), 28);
   const std::string updated = call_primary(methods::get_documents, make_read(7)).documents(0);
   EXPECT_EQ(document::DocumentView(updated).get("scan_count").to_int64(), 1);
 }
