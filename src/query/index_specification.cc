@@ -16,6 +16,7 @@ namespace {
 
 using document::Direction;
 using document::ShardKeyPattern;
+using Derivation = IndexField::Derivation;
 
 template <typename... Arguments>
 Error refuse_index(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
@@ -34,6 +35,12 @@ bool is_indexable_path(std::string_view path) {
 
 Result<IndexField> parse_key_field(const Field& field) {
   const auto& [path, value] = field;
+  const std::string_view type = value.is_string() ? value.as_string() : "";
+  if ((type == "2dsphere" || type == "2d") && is_indexable_path(path)) {
+    return IndexField{
+        .path = std::string(path),
+        .derivation = type == "2d" ? Derivation::planar_cells : Derivation::spherical_cells};
+  }
   if (path == "$**" || path.ends_with(".$**") ||
       (value.is_string() && value.as_string() != "hashed")) {
     return refuse_index("the index type {} is not supported",
@@ -48,6 +55,19 @@ Result<IndexField> parse_key_field(const Field& field) {
                     value.to_double() < 0 ? Direction::descending : Direction::ascending};
 }
 
+Status check_field_types(std::span<const IndexField> fields) {
+  const auto derived = std::ranges::find_if(fields, &IndexField::is_derived);
+  if (derived == fields.end()) return {};
+  for (const IndexField& field : fields) {
+    if (!field.has_values() && field.derivation != derived->derivation)
+      return refuse_index("an index cannot have fields of two special types");
+    if (field.derivation == Derivation::planar_cells && &field != &fields.front())
+      return make_error(ErrorCode{&field == &*derived ? 16801 : 16800},
+                        "only the first field of an index can be 2d");
+  }
+  return {};
+}
+
 Result<std::vector<IndexField>> parse_key_pattern(DocumentView pattern) {
   if (pattern.empty() || pattern.count_fields() > max_key_path_count) {
     return refuse_index("an index must have between 1 and {} keys", max_key_path_count);
@@ -59,6 +79,7 @@ Result<std::vector<IndexField>> parse_key_pattern(DocumentView pattern) {
     }
     ASSIGN_OR_RETURN(fields.emplace_back(), parse_key_field(field));
   }
+  RETURN_IF_ERROR(check_field_types(fields));
   if (std::ranges::count_if(fields, &IndexField::is_hashed) <= 1) return fields;
   return make_error(ErrorCode{31303}, "A maximum of one index field is allowed to be hashed");
 }
@@ -126,6 +147,14 @@ Result<bool> parse_option(const Field& option, IndexSpecification& index,
     }
     index.expire_after_seconds = value.to_int64();
     normalized.append_integer(name, value.to_int64());
+  } else if (name == "min" || name == "max" || name == "bits" || name == "finestIndexedLevel" ||
+             name == "coarsestIndexedLevel") {
+    if (!value.is_number())
+      return make_error(ErrorCode::type_mismatch, "The field '{}' must be a number", name);
+    // The last three tune only the speed of MongoDB's cells.
+    if (name == "min") index.min_coordinate = value.to_double();
+    if (name == "max") index.max_coordinate = value.to_double();
+    normalized.append_field(option);
   } else if (name == "2dsphereIndexVersion" || name == "textIndexVersion") {
     // Dumps of old servers have them on any index, and MongoDB discards them too.
     if (!value.is_number())
@@ -146,7 +175,7 @@ Result<bool> parse_option(const Field& option, IndexSpecification& index,
 
 bool is_id_index(const IndexSpecification& index) {
   return index.fields.size() == 1 && index.fields.front().path == "_id" &&
-         !index.fields.front().is_hashed;
+         index.fields.front().has_values();
 }
 
 Status check_option_combination(const IndexSpecification& index, DocumentView specification) {
@@ -160,6 +189,10 @@ Status check_option_combination(const IndexSpecification& index, DocumentView sp
   if (index.is_unique && std::ranges::any_of(index.fields, &IndexField::is_hashed)) {
     return make_error(ErrorCode{16764}, "Currently hashed indexes cannot guarantee uniqueness");
   }
+  if (index.is_unique && index.has_derived_field())
+    return refuse_index("a unique geospatial index is not supported");
+  if (!(index.min_coordinate < index.max_coordinate))
+    return make_error(ErrorCode::invalid_options, "the min of a 2d index must be below its max");
   if (!is_id_index(index)) return {};
   if (index.fields.front().direction == Direction::descending) {
     return make_error(ErrorCode::bad_value, "The key of an _id index must be {{_id: 1}}");
@@ -265,6 +298,8 @@ Result<IndexSpecification> IndexSpecification::parse(DocumentView specification,
     }
   }
   RETURN_IF_ERROR(check_option_combination(index, specification));
+  if (std::ranges::count(index.fields, Derivation::spherical_cells, &IndexField::derivation) > 0)
+    normalized.append_int32("2dsphereIndexVersion", 3);
   index.document = normalized.finish();
   return index;
 }

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -13,23 +15,37 @@
 
 namespace waybill::query {
 
+namespace text {
+class TextIndex;
+}  // namespace text
+
 inline constexpr std::size_t max_index_count = 64;
 // All specifications of a collection travel with its routing table, and fit in one reply.
 inline constexpr std::size_t max_index_specification_bytes = 64 * kibibyte;
 
 struct IndexField {
+  // What the index stores instead of the field's values.
+  enum class Derivation : std::uint8_t { none, spherical_cells, planar_cells, terms };
+
   std::string path;
   document::Direction direction = document::Direction::ascending;
   bool is_hashed = false;
   // Equal for all fields of an index.
   Collation collation;
+  Derivation derivation = Derivation::none;
 
+  bool is_derived() const { return derivation != Derivation::none; }
+  bool is_geospatial() const {
+    return derivation == Derivation::spherical_cells || derivation == Derivation::planar_cells;
+  }
+  // False if the keys hold something else than the field's values.
+  bool has_values() const { return !is_hashed && !is_derived(); }
   bool operator==(const IndexField&) const = default;
 };
 
 // One element of createIndexes' `indexes`. Catalogs and messages store `document`.
 struct IndexSpecification {
-  // Refuses text, geospatial and wildcard keys, and unknown options by name.
+  // Refuses wildcard keys and unknown options by name.
   static Result<IndexSpecification> parse(DocumentView specification,
                                           bool ignores_unknown_options = false);
 
@@ -43,9 +59,16 @@ struct IndexSpecification {
   // Zero bytes unless the index is partial.
   std::string partial_filter;
   std::optional<std::int64_t> expire_after_seconds;
+  // Of the points in a 2d index.
+  double min_coordinate = -180;
+  double max_coordinate = 180;
+  // Null unless a field has Derivation::terms.
+  std::shared_ptr<const text::TextIndex> text;
   // The parsed document had a collation, even if that was the simple one.
   bool has_collation_option = false;
 
+  // Such an index omits the documents that have no value for any derived field.
+  bool has_derived_field() const { return std::ranges::any_of(fields, &IndexField::is_derived); }
   Collation get_collation() const { return fields.front().collation; }
   // Fails if the index has, or would have, the keys of another version of ICU.
   Status check_collation_version() const;

@@ -93,18 +93,18 @@ Status append_rows(PathCursors cursors, PathValues& result) {
   return {};
 }
 
-void add_leaf_values(ValueView value, std::optional<std::string_view> path,
+void add_leaf_values(ValueView value, std::optional<std::string_view> path, bool expands_last_array,
                      std::vector<ValueView>& values) {
-  if (!path && value.is_array()) {
+  if (!path && value.is_array() && expands_last_array) {
     for (const Field& element : value.as_document()) values.push_back(element.value);
   } else if (!path) {
     if (!value.is_missing()) values.push_back(value);
   } else if (value.is_document() || (value.is_array() && document::parse_indexed_path(*path))) {
     const auto [child, tail] = document::find_first_component(value.as_document(), *path);
-    add_leaf_values(child, tail, values);
+    add_leaf_values(child, tail, expands_last_array, values);
   } else if (value.is_array()) {
     for (const auto& [index, element] : value.as_document()) {
-      if (element.is_document()) add_leaf_values(element, path, values);
+      if (element.is_document()) add_leaf_values(element, path, expands_last_array, values);
     }
   }
 }
@@ -159,9 +159,10 @@ bool has_numeric_component(std::string_view path) {
   return document::parse_array_index(head) || (tail && has_numeric_component(*tail));
 }
 
-std::vector<ValueView> list_leaf_values(DocumentView document, std::string_view path) {
+std::vector<ValueView> list_leaf_values(DocumentView document, std::string_view path,
+                                        bool expands_last_array) {
   std::vector<ValueView> values;
-  add_leaf_values(document.as_value(), path, values);
+  add_leaf_values(document.as_value(), path, expands_last_array, values);
   return values;
 }
 

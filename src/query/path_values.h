@@ -36,7 +36,8 @@ bool has_numeric_component(std::string_view path);
 
 // Returns the values at `path`, as the distinct command and joins find them: with the elements of a
 // final array in its place, and without absent fields.
-std::vector<ValueView> list_leaf_values(DocumentView document, std::string_view path);
+std::vector<ValueView> list_leaf_values(DocumentView document, std::string_view path,
+                                        bool expands_last_array = true);
 
 // Copies `document` with `value` at `path`, replacing any other value than a document on the way. A
 // missing value removes the field.

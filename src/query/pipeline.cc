@@ -131,7 +131,7 @@ Result<Pipeline> Pipeline::compile(DocumentView stages, const QueryContext& cont
   const WorkBudget budget;
   const std::int64_t regex_budget_bytes = WorkBudget::get_remaining().regex_bytes;
   RETURN_IF_ERROR(validate_variables(context));
-  ASSIGN_OR_RETURN(const std::string expanded, expand_stage_aliases(stages, context.collation));
+  ASSIGN_OR_RETURN(const std::string expanded, expand_stage_aliases(stages, context));
   ASSIGN_OR_RETURN(const std::vector<Field> fields, get_stage_fields(DocumentView(expanded)));
   std::vector<StagePointer> parsed;
   for (std::span remaining(fields); !remaining.empty(); remaining = remaining.subspan(1)) {

@@ -119,7 +119,7 @@ PipelinePlan plan_stages(std::span<const Field> stages) {
 }
 
 Result<PipelinePlan> plan_valid_stages(DocumentView stages, const QueryContext& context) {
-  ASSIGN_OR_RETURN(const std::string expanded, expand_stage_aliases(stages, context.collation));
+  ASSIGN_OR_RETURN(const std::string expanded, expand_stage_aliases(stages, context));
   ASSIGN_OR_RETURN(const std::vector<Field> fields, get_stage_fields(DocumentView(expanded)));
   const std::string reordered = reorder_stages(fields);
   ASSIGN_OR_RETURN(const std::vector<Field> ordered, get_stage_fields(DocumentView(reordered)));

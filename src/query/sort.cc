@@ -4,6 +4,7 @@
 
 #include "query/arithmetic.h"
 #include "query/expression/expression.h"
+#include "query/geo/proximity.h"
 #include "query/path_values.h"
 #include "query/spill/stage_resources.h"
 #include "query/work_budget.h"
@@ -36,6 +37,12 @@ Result<Sort> Sort::compile(DocumentView specification, Collation collation) {
     return sort;
   }
   for (const auto& [path, value] : specification) {
+    if (geo::has_near_operator(value) && specification.count_fields() == 1) {
+      ASSIGN_OR_RETURN(const geo::Proximity proximity, geo::Proximity::parse(value.as_document()));
+      sort.fields_.push_back({.path = std::string(path),
+                              .proximity = std::make_shared<const geo::Proximity>(proximity)});
+      break;
+    }
     if (value.is_document()) {
       if (value.as_document().get_first_field().name == "$meta") {
         return make_error(ErrorCode::not_implemented, "$meta is not supported in a sort");
@@ -61,6 +68,13 @@ Result<Sort> Sort::compile(DocumentView specification, Collation collation) {
 }
 
 Result<std::string> Sort::get_sort_key(DocumentView document) const {
+  if (is_by_distance()) {
+    const WorkBudget budget;
+    const auto nearest = fields_.front().proximity->find_nearest(document, fields_.front().path);
+    RETURN_IF_ERROR(WorkBudget::charge_match_steps(0));
+    return document::encode_key(nearest ? Value::make_double(nearest->distance)
+                                        : Value(document::max_key_value));
+  }
   absl::InlinedVector<std::string_view, 4> paths;
   for (const SortField& field : fields_) paths.push_back(field.path);
   const Result<PathValues> values = extract_path_values(document, paths);
@@ -94,7 +108,7 @@ Result<std::string> Sort::get_sort_key(DocumentView document) const {
 std::optional<Direction> Sort::get_scan_direction(const document::ShardKeyPattern& pattern,
                                                   std::size_t fixed_field_count) const {
   if (fields_.empty()) return Direction::ascending;
-  if (!collation_.is_simple()) return std::nullopt;
+  if (!collation_.is_simple() || is_by_distance()) return std::nullopt;
   const auto key_fields = pattern.get_fields();
   const std::size_t key_field_count = key_fields.size() + (pattern.includes_ranged_id() ? 0 : 1);
   // A document key is unique, so sort fields after its last one cannot change the order.

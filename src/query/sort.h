@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -12,12 +13,18 @@
 
 namespace waybill::query {
 
+namespace geo {
+struct Proximity;
+}  // namespace geo
+
 // A compiled sort specification.
 class Sort {
  public:
   struct SortField {
     std::string path;
     document::Direction direction = document::Direction::ascending;
+    // If set, the order is that of the distance from its center; see geo/proximity.h.
+    std::shared_ptr<const geo::Proximity> proximity;
   };
 
   // No order. {$natural: 1} has no fields either; it asks for a scan in key order.
@@ -26,6 +33,8 @@ class Sort {
 
   bool empty() const { return fields_.empty(); }
   std::span<const SortField> get_fields() const { return fields_; }
+  // Then no index has its order.
+  bool is_by_distance() const { return !empty() && fields_.front().proximity != nullptr; }
   Collation get_collation() const { return collation_; }
 
   // Returns bytes whose ascending order is this sort's order. No sort key is a prefix of another,

@@ -6,6 +6,7 @@
 #include "query/aggregation/stage.h"
 #include "query/aggregation/stage_list.h"
 #include "query/expression/expression.h"
+#include "query/geo/proximity.h"
 #include "query/join/join.h"
 
 namespace waybill::query {
@@ -46,7 +47,8 @@ Status check_facet(const Field& facet, const QueryContext& context, int depth) {
       return make_error(ErrorCode{40171}, "the stages of $facet.{} must be objects", name);
     const std::string_view stage_name = stage.as_document().get_first_field().name;
     if (stage_name == "$facet" || stage_name == "$documents" || stage_name == "$collStats" ||
-        stage_name == "$indexStats" || stage_name == "$out" || stage_name == "$merge") {
+        stage_name == "$indexStats" || stage_name == "$geoNear" || stage_name == "$out" ||
+        stage_name == "$merge") {
       return make_error(not_allowed_in_facet, "{} is not allowed within $facet", stage_name);
     }
   }
@@ -76,7 +78,14 @@ Status check_router_stage(std::span<const Field> stages, const QueryContext& con
 
 Status check_pipeline(DocumentView stages, const QueryContext& context, int depth) {
   RETURN_IF_ERROR(validate_variables(context));
-  ASSIGN_OR_RETURN(const std::string expanded, expand_stage_aliases(stages, context.collation));
+  ASSIGN_OR_RETURN(const std::vector<Field> written_stages, get_stage_fields(stages));
+  for (const auto& [name, operand] : written_stages) {
+    if (name == "$match" && operand.is_document() &&
+        !geo::find_near_condition(operand.as_document()).value.is_missing())
+      return make_error(ErrorCode{5626500},
+                        "$near is not allowed in $match or on a view; use $geoNear or $geoWithin");
+  }
+  ASSIGN_OR_RETURN(const std::string expanded, expand_stage_aliases(stages, context));
   ASSIGN_OR_RETURN(const std::vector<Field> fields, get_stage_fields(DocumentView(expanded)));
   for (std::span<const Field> remaining(fields); !remaining.empty();) {
     const std::span<const Field> pure_stages = get_leading_pure_stages(remaining);

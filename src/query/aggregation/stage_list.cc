@@ -3,6 +3,7 @@
 #include "document/builder.h"
 #include "query/aggregation/bucket_stages.h"
 #include "query/aggregation/stage.h"
+#include "query/geo/near_stage.h"
 
 namespace waybill::query {
 namespace {
@@ -88,7 +89,7 @@ std::string encode_stages(std::span<const Field> stages) {
   return array.finish();
 }
 
-Result<std::string> expand_stage_aliases(DocumentView stages, Collation collation) {
+Result<std::string> expand_stage_aliases(DocumentView stages, const QueryContext& context) {
   ASSIGN_OR_RETURN(const std::vector<Field> fields, get_stage_fields(stages));
   document::Builder expanded = document::Builder::make_array();
   for (const Field& stage : fields) {
@@ -97,7 +98,11 @@ Result<std::string> expand_stage_aliases(DocumentView stages, Collation collatio
     } else if (stage.name == "$sortByCount") {
       RETURN_IF_ERROR(expand_sort_by_count(stage.value, expanded));
     } else if (stage.name == "$bucket") {
-      RETURN_IF_ERROR(expand_bucket(stage.value, collation, expanded));
+      RETURN_IF_ERROR(expand_bucket(stage.value, context.collation, expanded));
+    } else if (stage.name == "$geoNear") {
+      if (&stage != &fields.front())
+        return make_error(ErrorCode{40603}, "$geoNear is only valid as the first stage");
+      RETURN_IF_ERROR(geo::expand_near_stage(stage.value, context, expanded));
     } else if (stage.name == "$documents") {
       if (&stage != &fields.front())
         return make_error(ErrorCode{40602}, "$documents is only valid as the first stage");

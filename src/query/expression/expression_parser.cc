@@ -260,7 +260,7 @@ std::span<const Operator> list_operators() {
          {get_control_operators(), get_arithmetic_operators(), get_array_operators(),
           get_string_operators(), get_date_operators(), get_conversion_operators(),
           get_object_operators(), get_date_part_operators(), get_mathematical_operators(),
-          get_regex_operators(), get_selection_operators()}) {
+          get_regex_operators(), get_selection_operators(), get_geo_operators()}) {
       all.insert(all.end(), group.begin(), group.end());
     }
     std::ranges::sort(all, {}, &Operator::name);

@@ -118,11 +118,13 @@ std::span<const Operator> get_control_operators();
 std::span<const Operator> get_conversion_operators();
 std::span<const Operator> get_date_operators();
 std::span<const Operator> get_date_part_operators();
+std::span<const Operator> get_geo_operators();
 std::span<const Operator> get_mathematical_operators();
 std::span<const Operator> get_object_operators();
 std::span<const Operator> get_regex_operators();
 std::span<const Operator> get_selection_operators();
 std::span<const Operator> get_string_operators();
+std::span<const Operator> get_text_operators();
 
 // Fails if a value of `byte_count` bytes is larger than max_value_bytes.
 Status check_value_size(std::size_t byte_count);

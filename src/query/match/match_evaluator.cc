@@ -5,6 +5,8 @@
 #include "document/decimal.h"
 #include "document/path.h"
 #include "query/arithmetic.h"
+#include "query/geo/proximity.h"
+#include "query/geo/region.h"
 #include "query/match/branch_index.h"
 #include "query/match/match_node.h"
 #include "query/validation/json_schema.h"
@@ -72,6 +74,7 @@ std::int64_t count_elements(DocumentView array) {
 }
 
 Result<bool> match_whole_document(const MatchNode& node, DocumentView document) {
+  if (node.kind == MatchKind::near) return node.operands->proximity->matches(document, node.path);
   if (node.kind == MatchKind::expression)
     return evaluate_condition(*node.operands->expression, document);
   ASSIGN_OR_RETURN(const auto violation,
@@ -228,6 +231,8 @@ bool MatchEvaluator::match_value(const MatchNode& node, ValueView value) {
     case MatchKind::bits_any_set:
     case MatchKind::bits_any_clear:
       return match_bits(node, value);
+    case MatchKind::region:
+      return node.operands->region->matches(value);
     case MatchKind::type:
       return std::ranges::count(node.operands->integers, static_cast<int>(value.type())) != 0;
     default:

@@ -36,9 +36,21 @@ enum class MatchKind : std::uint8_t {
   bits_any_set,
   bits_any_clear,
   type,
+  region,
+  // These read the whole document.
   expression,
   schema,
+  near,
+  text,
 };
+
+namespace geo {
+class Region;
+struct Proximity;
+}  // namespace geo
+namespace text {
+class Search;
+}  // namespace text
 
 class BranchIndex;
 struct JsonSchema;
@@ -54,6 +66,9 @@ struct MatchOperands {
   std::vector<std::int64_t> integers;
   std::optional<Expression> expression;
   std::shared_ptr<const JsonSchema> schema;
+  std::shared_ptr<const geo::Region> region;
+  std::shared_ptr<const geo::Proximity> proximity;
+  std::shared_ptr<const text::Search> search;
   // any_of, if it has operands.
   std::shared_ptr<const BranchIndex> branches;
 };

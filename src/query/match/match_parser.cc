@@ -5,6 +5,8 @@
 #include "document/json.h"
 #include "document/path.h"
 #include "query/arithmetic.h"
+#include "query/geo/proximity.h"
+#include "query/geo/region.h"
 #include "query/match/branch_index.h"
 #include "query/match/match_node.h"
 #include "query/name_table.h"
@@ -33,8 +35,7 @@ constexpr auto bit_operators = make_name_table<MatchKind>({
 });
 
 constexpr auto unsupported_operators =
-    std::to_array<std::string_view>({"$where", "$text", "$sampleRate", "$near", "$nearSphere",
-                                     "$geoNear", "$geoWithin", "$within", "$geoIntersects"});
+    std::to_array<std::string_view>({"$where", "$text", "$sampleRate"});
 
 template <typename... Arguments>
 Error make_bad_value(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
@@ -131,8 +132,24 @@ void complete_node(MatchNode& node, Collation collation) {
         std::make_shared<const MatchOperands>(MatchOperands{.branches = std::move(branches)});
 }
 
-Result<MatchNode> complete_tree(Result<MatchNode> root, Collation collation) {
-  if (root.ok()) complete_node(*root, collation);
+std::size_t count_nodes(const MatchNode& node, MatchKind kind) {
+  std::size_t count = node.kind == kind ? 1 : 0;
+  for (const MatchNode& child : node.children) count += count_nodes(child, kind);
+  return count;
+}
+
+// `filter` is empty if `root` is only a condition.
+Status check_near_position(const MatchNode& root, DocumentView filter) {
+  const std::size_t count = count_nodes(root, MatchKind::near);
+  if (count > 1) return make_bad_value("a filter can have only one $near");
+  if (count == 0 || !geo::find_near_condition(filter).value.is_missing()) return {};
+  return make_bad_value("$near must be a condition of the whole filter");
+}
+
+Result<MatchNode> complete_tree(Result<MatchNode> root, DocumentView filter, Collation collation) {
+  if (!root.ok()) return root;
+  RETURN_IF_ERROR(check_near_position(*root, filter));
+  complete_node(*root, collation);
   return root;
 }
 
@@ -338,6 +355,11 @@ Result<MatchNode> parse_operator(std::string_view path, const Field& field, Docu
   if (name == "$all") return parse_all(path, operand);
   if (name == "$not") return parse_not(path, operand);
   if (name == "$mod") return parse_modulo(path, operand);
+  if (name == "$geoWithin" || name == "$within" || name == "$geoIntersects") {
+    ASSIGN_OR_RETURN(geo::Region region, geo::Region::parse(field));
+    return make_leaf(MatchKind::region, path,
+                     {.region = std::make_shared<const geo::Region>(std::move(region))});
+  }
   if (name == "$type") return parse_type(path, operand);
   if (const MatchKind* kind = find_by_name(bit_operators, name)) {
     return parse_bit_test(*kind, path, field);
@@ -346,6 +368,11 @@ Result<MatchNode> parse_operator(std::string_view path, const Field& field, Docu
 }
 
 Result<MatchNode> parse_operators(std::string_view path, DocumentView operators) {
+  if (geo::has_near_operator(operators.as_value())) {
+    ASSIGN_OR_RETURN(const geo::Proximity proximity, geo::Proximity::parse(operators));
+    return make_leaf(MatchKind::near, path,
+                     {.proximity = std::make_shared<const geo::Proximity>(proximity)});
+  }
   MatchNode all;
   for (const Field& field : operators) {
     ASSIGN_OR_RETURN(MatchNode child, parse_operator(path, field, operators));
@@ -428,12 +455,12 @@ bool has_value_operators(DocumentView condition) {
 
 Result<MatchNode> parse_condition(std::string_view path, ValueView condition, Collation collation) {
   const WorkBudget budget;
-  return complete_tree(parse_field_condition(path, condition), collation);
+  return complete_tree(parse_field_condition(path, condition), {}, collation);
 }
 
 Result<MatchNode> parse_filter(DocumentView filter, ExpressionPolicy policy) {
   const WorkBudget budget;
-  return complete_tree(parse_clauses(filter, policy),
+  return complete_tree(parse_clauses(filter, policy), filter,
                        policy.context != nullptr ? policy.context->collation : policy.collation);
 }
 

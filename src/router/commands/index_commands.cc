@@ -75,6 +75,8 @@ Task<Result<Specifications>> parse_new_indexes(Context& context) {
     co_return make_error(ErrorCode::bad_value, "Must specify at least one index to create");
   for (const query::IndexSpecification& index : indexes)
     CO_RETURN_IF_ERROR(co_await require_collation_support(context, index.get_collation()));
+  if (std::ranges::any_of(indexes, &query::IndexSpecification::has_derived_field))
+    CO_RETURN_IF_ERROR(co_await require_finalized_upgrade(context, "this type of index"));
   co_return indexes;
 }
 

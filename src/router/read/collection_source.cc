@@ -5,6 +5,7 @@
 #include "router/dispatch/config_calls.h"
 #include "router/protocol/namespace_name.h"
 #include "router/read/let_variables.h"
+#include "router/read/near_scan.h"
 #include "router/read/shard_scan.h"
 #include "router/read/stage_sources.h"
 
@@ -16,8 +17,9 @@ class CollectionSource final : public DocumentSource {
   explicit CollectionSource(QueryPlan plan) : plan_(std::move(plan)) {}
 
   Task<Status> open(Context& context) {
-    CO_ASSIGN_OR_RETURN(source_, co_await open_router_stages(
-                                     context, *plan_, co_await open_shard_scan(context, *plan_)));
+    SourcePointer scan = make_near_scan(*plan_);
+    if (scan == nullptr) scan = co_await open_shard_scan(context, *plan_);
+    CO_ASSIGN_OR_RETURN(source_, co_await open_router_stages(context, *plan_, std::move(scan)));
     if (allows_packing_) source_->allow_packing();
     co_return Status();
   }

@@ -2,6 +2,8 @@
 
 #include "document/json.h"
 #include "query/expression_bounds.h"
+#include "query/geo/near_stage.h"
+#include "query/geo/proximity.h"
 #include "query/sort.h"
 #include "router/catalog/config_collections.h"
 #include "router/context.h"
@@ -13,6 +15,7 @@
 #include "router/read/compile_stages.h"
 #include "router/read/let_variables.h"
 #include "router/read/local_scan.h"
+#include "router/read/near_scan.h"
 #include "router/read/shard_scan.h"
 #include "router/read/stage_sources.h"
 
@@ -128,6 +131,8 @@ Result<QueryPlan> plan_find(Context& context) {
   plan.scan.set_filter(std::string(get_optional_bytes(arguments.get_document("filter"))));
   plan.scan.set_projection(std::string(get_optional_bytes(arguments.get_document("projection"))));
   plan.scan.set_sort(std::string(get_optional_bytes(read_sort(arguments))));
+  if (plan.scan.sort().empty())
+    plan.scan.set_sort(query::geo::make_near_sort(DocumentView(plan.scan.filter())));
   // A null filter is usually an application's mistake, so it must not match every document.
   if (const ValueView filter = arguments.get_value("filter"); filter.is_null())
     arguments.record_type_error("filter", filter, "object");
@@ -188,6 +193,13 @@ Task<Result<QueryPlan>> plan_aggregate(Context& context, DocumentView stages) {
   arguments.get_boolean_or_number("bypassDocumentValidation");
   arguments.ignore_fields({"pipeline", "cursor", "explain"});
   CO_RETURN_IF_ERROR(arguments.finish());
+  std::string completed_stages;
+  if (query::geo::lacks_near_key(stages)) {
+    CO_ASSIGN_OR_RETURN(const std::string path,
+                        co_await find_near_path(context, plan.collection_name));
+    completed_stages = query::geo::add_near_key(stages, path);
+    stages = DocumentView(completed_stages);
+  }
   const auto split_stages = [&] {
     return compile_stages<query::PipelinePlan>(context,
                                                {plan.scan.let_variables(), plan.get_collation()},

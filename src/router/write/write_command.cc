@@ -1,5 +1,6 @@
 #include "router/write/write_command.h"
 
+#include "query/geo/proximity.h"
 #include "query/projection.h"
 #include "router/auth/auth.h"
 #include "router/read/query_plan.h"
@@ -8,6 +9,16 @@ namespace waybill::router {
 namespace {
 
 using StatementParser = Status (*)(DocumentView, WriteStatement&);
+
+// A write of one document takes the nearest.
+void add_near_sort(WriteStatement& statement) {
+  if (statement.is_multi || !statement.sort.empty() ||
+      query::geo::find_near_condition(statement.filter).value.is_missing())
+    return;
+  statement.near_sort =
+      std::make_shared<const std::string>(query::geo::make_near_sort(statement.filter));
+  statement.sort = DocumentView(*statement.near_sort);
+}
 
 Status parse_insert_statement(DocumentView document, WriteStatement& statement) {
   statement.document = document;
@@ -39,6 +50,7 @@ Status parse_update_statement(DocumentView document, WriteStatement& statement) 
     statement.collation = arguments.get_collation();
     arguments.refuse_fields({"c"});
   }
+  add_near_sort(statement);
   return arguments.finish();
 }
 
@@ -49,6 +61,7 @@ Status parse_delete_statement(DocumentView document, WriteStatement& statement) 
   statement.filter = arguments.get_document("q");
   const std::optional<std::int64_t> limit = arguments.get_value("limit").to_exact_int64();
   statement.is_multi = limit == 0;
+  add_near_sort(statement);
   statement.hint = read_hint(arguments);
   statement.collation = arguments.get_collation();
   RETURN_IF_ERROR(arguments.finish());
@@ -155,6 +168,7 @@ Result<WriteCommand> parse_find_and_modify(Request& request) {
   statement.is_upsert = arguments.get_boolean_or_number("upsert");
   statement.array_filters = arguments.get_array("arrayFilters");
   statement.sort = read_sort(arguments);
+  add_near_sort(statement);
   statement.projection = arguments.get_document("fields");
   statement.hint = read_hint(arguments);
   const bool returns_new = arguments.get_boolean_or_number("new");

@@ -29,6 +29,8 @@ struct WriteStatement {
   bool is_upsert = false;
   bool is_multi = false;
 
+  // Owns `sort` if the filter's $near implies that.
+  std::shared_ptr<const std::string> near_sort;
   // For a large `document`: the result of copy_large_document, which the next encoding takes.
   std::string document_copy;
   // An attempt may have been applied, and no later one has been answered.

@@ -9,6 +9,7 @@
 #include "query/match/match_node.h"
 #include "query/path_values.h"
 #include "shard/index/array_comparison.h"
+#include "shard/index/derived_keys.h"
 
 namespace waybill::shard {
 
@@ -18,7 +19,7 @@ using document::ValueView;
 struct Index::Program {
   query::IndexSpecification specification;
   document::ShardKeyPattern pattern;
-  // These point into `specification`.
+  // These point into `specification`. The derived fields have no path.
   std::vector<std::string_view> paths;
   query::MatchNode partial_filter;
   bool has_incompatible_keys = false;
@@ -66,6 +67,42 @@ std::span<const ValueView> find_row(const query::IndexSpecification& index,
     const Result<std::string> key = encode_row(index, rows.first(index.fields.size()));
     if (key.ok() && *key == index_key) return rows.first(index.fields.size());
   }
+  return {};
+}
+
+// Turns the rows of the ordinary fields into every combination of them with the derived values,
+// which `storage` receives.
+Status insert_derived_values(const query::IndexSpecification& index, DocumentView document,
+                             std::vector<std::vector<document::Value>>& storage,
+                             query::PathValues& rows) {
+  constexpr std::size_t max_cell_count = mebibyte;
+  for (const query::IndexField& field : index.fields) {
+    if (!field.is_derived()) continue;
+    ASSIGN_OR_RETURN(storage.emplace_back(), derive_values(index, field, document));
+  }
+  std::size_t width = index.fields.size() - storage.size();
+  std::size_t row_count = width == 0 ? 1 : rows.cells.size() / width;
+  if (std::ranges::all_of(storage, &std::vector<document::Value>::empty)) row_count = 0;
+  auto values = storage.begin();
+  for (std::size_t position = 0; position < index.fields.size(); ++position) {
+    if (!index.fields[position].is_derived()) continue;
+    if (values->empty()) values->emplace_back();
+    if (row_count * values->size() * (width + 1) > max_cell_count)
+      return make_error(ErrorCode::exceeded_memory_limit, "the keys of index {} exceed {} values",
+                        index.name, max_cell_count);
+    const auto old_cells = std::exchange(rows.cells, {});
+    for (std::size_t row = 0; row < row_count; ++row) {
+      const auto* const first = old_cells.begin() + row * width;
+      for (const document::Value& value : *values) {
+        rows.cells.insert(rows.cells.end(), first, first + position);
+        rows.cells.push_back(value);
+        rows.cells.insert(rows.cells.end(), first + position, first + width);
+      }
+    }
+    row_count *= (values++)->size();
+    ++width;
+  }
+  rows.has_array |= row_count > 1;
   return {};
 }
 
@@ -149,7 +186,7 @@ Result<Index> Index::compile(std::uint64_t id, query::IndexSpecification specifi
                              const document::ShardKeyPattern& pattern) {
   auto program = std::make_shared<Program>(std::move(specification), pattern);
   for (const query::IndexField& field : program->specification.fields) {
-    program->paths.push_back(field.path);
+    if (!field.is_derived()) program->paths.push_back(field.path);
   }
   ASSIGN_OR_RETURN(program->partial_filter,
                    query::parse_filter(DocumentView(program->specification.partial_filter),
@@ -182,8 +219,10 @@ Result<std::vector<std::string>> Index::get_keys(DocumentView document) const {
   ASSIGN_OR_RETURN(const bool is_included,
                    query::MatchEvaluator().match_document(program_->partial_filter, document));
   if (!is_included) return keys;
-  ASSIGN_OR_RETURN(const query::PathValues values,
-                   query::extract_path_values(document, program_->paths));
+  ASSIGN_OR_RETURN(query::PathValues values, query::extract_path_values(document, program_->paths));
+  std::vector<std::vector<document::Value>> derived_values;
+  if (program_->paths.size() < specification.fields.size())
+    RETURN_IF_ERROR(insert_derived_values(specification, document, derived_values, values));
   if (values.has_array &&
       std::ranges::any_of(specification.fields, &query::IndexField::is_hashed)) {
     return make_error(array_in_hashed_index, "hashed indexes do not support array values");
@@ -213,6 +252,10 @@ Result<std::vector<std::string>> Index::get_keys(DocumentView document) const {
 Result<bool> Index::contains_document(DocumentView document) const {
   ASSIGN_OR_RETURN(const bool is_included,
                    query::MatchEvaluator().match_document(program_->partial_filter, document));
+  if (is_included && program_->specification.has_derived_field()) {
+    ASSIGN_OR_RETURN(const std::vector<std::string> keys, get_keys(document));
+    return !keys.empty();
+  }
   if (!is_included || !program_->specification.is_sparse) return is_included;
   ASSIGN_OR_RETURN(const query::PathValues values,
                    query::extract_path_values(document, program_->paths));
@@ -222,7 +265,7 @@ Result<bool> Index::contains_document(DocumentView document) const {
 std::optional<KeyDifference> Index::compare_array_keys(DocumentView old_document,
                                                        DocumentView new_document,
                                                        ArrayComparisonCache& cache) const {
-  if (std::ranges::any_of(program_->specification.fields, &query::IndexField::is_hashed) ||
+  if (!std::ranges::all_of(program_->specification.fields, &query::IndexField::has_values) ||
       !program_->specification.get_collation().is_simple()) {
     return std::nullopt;
   }
@@ -254,6 +297,10 @@ std::optional<KeyDifference> Index::compare_array_keys(DocumentView old_document
 }
 
 std::size_t Index::estimate_key_count(DocumentView document) const {
+  // The time to derive values depends on their size.
+  constexpr std::size_t bytes_per_derived_key = 64;
+  if (program_->specification.has_derived_field())
+    return document.bytes().size() / bytes_per_derived_key;
   const Result<query::PathValues> values = query::extract_path_values(document, program_->paths);
   return values.ok() ? values->cells.size() / program_->paths.size() : 0;
 }

@@ -7,6 +7,7 @@
 #include "query/filter_implication.h"
 #include "query/path_values.h"
 #include "query/work_budget.h"
+#include "shard/index/derived_keys.h"
 #include "shard/index/key_predicates.h"
 
 namespace waybill::shard {
@@ -43,6 +44,7 @@ bool can_lack_null_key(const query::IndexSpecification& index, const IndexField&
 // Returns the values of which a matching document has at least one as a key.
 ValueBounds get_predicate_bounds(const MatchNode& predicate, const IndexField& field,
                                  bool reads_escapes = true) {
+  if (field.is_derived()) return find_derived_bounds(field, predicate);
   if (predicate.kind == MatchKind::element_match_value) {
     query::BoundsIntersection values;
     for (const MatchNode& condition : query::get_conjuncts(predicate.children.front())) {
@@ -137,7 +139,7 @@ std::vector<IndexPlanner::FieldBounds> IndexPlanner::get_field_bounds(Fields fie
       if (path != fields[index].path) continue;
       if (!query::WorkBudget::charge_attempt(count_bounds_steps(*predicate))) break;
       ValueBounds values = get_predicate_bounds(*predicate, fields[index]);
-      if (is_top_level && !fields[index].is_hashed &&
+      if (is_top_level && fields[index].has_values() &&
           ValueBounds::find_exact(*predicate, fields[index].collation) == values)
         bounds[index].exact_conjuncts.push_back(predicate);
       intersection.add_set(std::move(values));
@@ -154,7 +156,7 @@ void IndexPlanner::add_expression_bounds(Fields fields, std::span<FieldBounds> b
     if (predicate.kind != MatchKind::expression || predicate.operands == nullptr) continue;
     for (const auto& comparison : query::list_field_comparisons(*predicate.operands->expression)) {
       const auto field = std::ranges::find(fields, comparison.path, &IndexField::path);
-      if (field == fields.end()) continue;
+      if (field == fields.end() || field->is_derived()) continue;
       ValueBounds& values = bounds[static_cast<std::size_t>(field - fields.begin())].values;
       values = values.intersect(comparison.find_bounds(field->collation));
       if (--remaining_count == 0) return;
@@ -283,7 +285,9 @@ std::optional<std::vector<KeyInterval>> IndexPlanner::find_multikey_union(
 std::optional<std::size_t> IndexPlanner::find_sort_start(
     const query::IndexSpecification& index) const {
   const auto sort_fields = sort_.get_fields();
-  if (sort_fields.empty() || sort_.get_collation() != index.get_collation()) return std::nullopt;
+  if (sort_fields.empty() || sort_.is_by_distance() ||
+      sort_.get_collation() != index.get_collation())
+    return std::nullopt;
   const auto start = static_cast<std::size_t>(
       std::ranges::find(index.fields, sort_fields.front().path, &IndexField::path) -
       index.fields.begin());
@@ -291,7 +295,7 @@ std::optional<std::size_t> IndexPlanner::find_sort_start(
   const bool is_reversed = index.fields[start].direction != sort_fields.front().direction;
   for (std::size_t offset = 0; offset < sort_fields.size(); ++offset) {
     const IndexField& field = index.fields[start + offset];
-    if (field.path != sort_fields[offset].path || field.is_hashed ||
+    if (field.path != sort_fields[offset].path || !field.has_values() ||
         can_lack_null_key(index, field) ||
         (field.direction != sort_fields[offset].direction) != is_reversed) {
       return std::nullopt;
@@ -357,7 +361,7 @@ void IndexPlanner::complete_index_plan(ScoredPlan& scored,
   const Fields fields = plan.index->get_specification().fields;
   const auto find_field = [&](std::string_view path) -> std::optional<std::size_t> {
     for (std::size_t index = merged_field_count; index < fields.size(); ++index) {
-      if (fields[index].path == path && !fields[index].is_hashed) return index;
+      if (fields[index].path == path && fields[index].has_values()) return index;
     }
     return std::nullopt;
   };
@@ -466,6 +470,17 @@ std::optional<ScoredPlan> IndexPlanner::plan_merged_scan(const Index& index,
 
 bool IndexPlanner::is_index_complete(const Index& index) const {
   const query::IndexSpecification& specification = index.get_specification();
+  if (specification.has_derived_field()) {
+    const auto is_required = [&](const Constraint& constraint) {
+      return std::ranges::any_of(specification.fields, [&](const IndexField& field) {
+        return field.is_derived() && field.path == constraint.path &&
+               !has_numeric_component(field.path) &&
+               !find_derived_bounds(field, *constraint.predicate).is_unbounded();
+      });
+    };
+    return std::ranges::any_of(constraints_, is_required) &&
+           implies(filter_, index.get_partial_filter());
+  }
   if (specification.partial_filter.empty() && !specification.is_sparse) return true;
   if (!specification.is_sparse) return implies(filter_, index.get_partial_filter());
   return std::ranges::any_of(specification.fields, [&](const IndexField& field) {

@@ -5,6 +5,7 @@
 #include "document/json.h"
 #include "query/work_budget.h"
 #include "shard/index/candidate_plans.h"
+#include "shard/index/derived_keys.h"
 
 namespace waybill::shard {
 namespace {
@@ -99,7 +100,10 @@ Result<const Index*> IndexSet::find_restricting_index(const PlanRequest& request
   ASSIGN_OR_RETURN(const Index* const index, resolve_hint(request));
   if (index == nullptr) return nullptr;
   const IndexSpecification& specification = index->get_specification();
-  return specification.is_sparse || !specification.partial_filter.empty() ? index : nullptr;
+  return specification.is_sparse || specification.has_derived_field() ||
+                 !specification.partial_filter.empty()
+             ? index
+             : nullptr;
 }
 
 std::vector<const Index*> IndexSet::list_eligible_indexes(const PlanRequest& request) const {
@@ -123,6 +127,8 @@ Result<std::vector<ScanPlan>> IndexSet::list_plans(const PlanRequest& request) c
     return plans;
   }
   const query::WorkBudget budget;
+  if (request.compiled_filter != nullptr)
+    RETURN_IF_ERROR(check_required_indexes(*request.compiled_filter, specifications_));
   ASSIGN_OR_RETURN(const query::Sort sort, query::Sort::compile(request.sort, request.collation));
   const bool needs_filter = !indexes_.empty() || request.explain || !sort.empty();
   const bool has_compiled_filter = needs_filter && request.compiled_filter != nullptr;
@@ -202,7 +208,7 @@ std::vector<ExpiryFilter> IndexSet::get_expiry_filters(std::int64_t now_ms) cons
   std::vector<ExpiryFilter> filters;
   for (const IndexSpecification& index : specifications_) {
     // As in MongoDB, a hashed index accepts expireAfterSeconds and deletes nothing.
-    if (!index.expire_after_seconds || index.fields.front().is_hashed) continue;
+    if (!index.expire_after_seconds || !index.fields.front().has_values()) continue;
     document::Builder filter;
     filter.begin_document(index.fields.front().path);
     filter.append_date("$lte", now_ms - *index.expire_after_seconds * ms_per_second).end_nested();

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "query/geo/geometry.h"
+
+namespace waybill::query::geo {
+
+// The condition of $geoWithin or $geoIntersects.
+class Region {
+ public:
+  static Result<Region> parse(const Field& condition);
+
+  // False for a value that is not a valid geometry. Charges match steps.
+  bool matches(ValueView value) const;
+  // Every match meets one of these.
+  const std::vector<Box>& get_boxes() const { return boxes_; }
+
+ private:
+  enum class Kind : std::uint8_t {
+    // On the sphere.
+    intersection,
+    polygons,
+    spherical_circle,
+    // In the plane. These contain only points.
+    box,
+    circle,
+    polygon,
+  };
+
+  Status parse_geometry(ValueView operand);
+  Status parse_planar_shape(const Field& shape);
+  Status parse_circle(const Field& shape);
+  bool contains_planar_point(Point point) const;
+
+  Kind kind_ = Kind::intersection;
+  // Also the center of a circle, and the corners of a planar polygon.
+  Geometry geometry_;
+  std::size_t vertex_count_ = 0;
+  double radius_ = 0;
+  std::vector<Box> boxes_;
+};
+
+}  // namespace waybill::query::geo

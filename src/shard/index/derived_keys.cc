@@ -1,0 +1,103 @@
+#include "shard/index/derived_keys.h"
+
+#include <algorithm>
+
+#include "document/json.h"
+#include "query/geo/cells.h"
+#include "query/geo/proximity.h"
+#include "query/geo/region.h"
+
+namespace waybill::shard {
+namespace {
+
+using document::DocumentView;
+using document::Value;
+using document::ValueView;
+using query::IndexField;
+using query::MatchKind;
+namespace geo = query::geo;
+
+// MongoDB's codes.
+constexpr ErrorCode invalid_geometry{16755};
+constexpr ErrorCode not_a_legacy_point{16804};
+constexpr ErrorCode point_out_of_bounds{13027};
+constexpr ErrorCode no_query_execution_plans{291};
+
+Result<geo::Geometry> parse_planar_location(const query::IndexSpecification& index,
+                                            ValueView value) {
+  Result<geo::Geometry> geometry = geo::Geometry::parse(value);
+  if (!geometry.ok() || !geometry->is_legacy) {
+    return make_error(not_a_legacy_point, "the 2d index {} requires two numbers, found {}",
+                      index.name, document::format_value(value));
+  }
+  const auto [x, y] = geometry->points.front();
+  if (std::min(x, y) >= index.min_coordinate && std::max(x, y) <= index.max_coordinate)
+    return geometry;
+  return make_error(
+      point_out_of_bounds, "the point {} is outside the interval [{}, {}] of the index {}",
+      document::format_value(value), index.min_coordinate, index.max_coordinate, index.name);
+}
+
+Result<geo::Geometry> parse_spherical_location(const query::IndexSpecification& index,
+                                               ValueView value) {
+  Result<geo::Geometry> geometry = geo::Geometry::parse(value);
+  if (geometry.ok() && (!geometry->is_legacy || geometry->points.front().is_on_sphere()))
+    return geometry;
+  return make_error(invalid_geometry, "Can't extract geo keys for the index {}: {}", index.name,
+                    geometry.ok()
+                        ? document::format_value(value) + " is not a longitude and a latitude"
+                        : geometry.error().message);
+}
+
+}  // namespace
+
+Result<std::vector<Value>> derive_values(const query::IndexSpecification& index,
+                                         const IndexField& field, DocumentView document) {
+  std::vector<Value> values;
+  for (const ValueView location : geo::list_locations(document, field.path)) {
+    ASSIGN_OR_RETURN(const geo::Geometry geometry,
+                     field.derivation == IndexField::Derivation::planar_cells
+                         ? parse_planar_location(index, location)
+                         : parse_spherical_location(index, location));
+    for (const std::int64_t cell : geo::list_cells(geometry))
+      values.push_back(Value::make_int64(cell));
+  }
+  return values;
+}
+
+query::ValueBounds find_derived_bounds(const IndexField& /*field*/,
+                                       const query::MatchNode& predicate) {
+  if (predicate.kind != MatchKind::region && predicate.kind != MatchKind::near) return {};
+  const query::MatchOperands& operands = *predicate.operands;
+  std::vector<document::KeyInterval> intervals;
+  for (const auto [first, end] : geo::list_cell_ranges(
+           operands.region ? operands.region->get_boxes() : operands.proximity->list_boxes()))
+    intervals.push_back({document::encode_key(Value::make_int64(first)),
+                         document::encode_key(Value::make_int64(end))});
+  return query::ValueBounds::from_intervals(std::move(intervals));
+}
+
+Status check_required_indexes(const query::MatchNode& filter,
+                              std::span<const query::IndexSpecification> indexes) {
+  for (const query::MatchNode& predicate : query::get_conjuncts(filter)) {
+    if (predicate.kind != MatchKind::near) continue;
+    const bool is_planar = predicate.operands->proximity->unit == geo::Proximity::Unit::planar;
+    const auto serves_predicate = [&](const IndexField& field) {
+      return field.path == predicate.path &&
+             (is_planar ? field.derivation == IndexField::Derivation::planar_cells
+                        : field.is_geospatial());
+    };
+    if (std::ranges::any_of(indexes, [&](const query::IndexSpecification& index) {
+          return !index.is_hidden && std::ranges::any_of(index.fields, serves_predicate);
+        })) {
+      continue;
+    }
+    // Parse Server creates the index when it reads these words.
+    return make_error(no_query_execution_plans,
+                      "unable to find index for $geoNear query: field={} needs a {} index",
+                      predicate.path, is_planar ? "2d" : "2dsphere");
+  }
+  return {};
+}
+
+}  // namespace waybill::shard
