@@ -38,6 +38,7 @@ waybill_external(pcre2 ARCHIVES pcre2-8 DEFINITIONS PCRE2_CODE_UNIT_WIDTH=8 PCRE
 waybill_external(protobuf ARCHIVES protobuf-lite)
 waybill_external(rapidcheck ARCHIVES rapidcheck)
 waybill_external(rocksdb ARCHIVES rocksdb lz4 zstd snappy bz2 z)
+waybill_external(stemmer ARCHIVES stemmer)
 waybill_external(xxhash ARCHIVES xxhash)
 waybill_external(zlib ARCHIVES z)
 waybill_external(zstd ARCHIVES zstd)

@@ -25,7 +25,7 @@ install(FILES ../README.md ../CHANGELOG.md DESTINATION "${CMAKE_INSTALL_DOCDIR}"
 foreach(package libabsl-dev libboost1.81-dev libbson-dev libbz2-dev libcli11-dev libfmt-dev
     libgcc-12-dev libicu-dev libidn-dev libintelrdfpmath-dev libjemalloc-dev liblz4-dev libpcre2-dev
     libprotobuf-dev librocksdb-dev libsnappy-dev libssl-dev libstdc++-12-dev libtomlplusplus-dev
-    libxxhash-dev libzstd-dev zlib1g-dev)
+    liblingua-stopwords-perl libstemmer-dev libxxhash-dev libzstd-dev zlib1g-dev)
   file(REAL_PATH /usr/share/doc/${package}/copyright notice)
   install(FILES "${notice}" DESTINATION "${CMAKE_INSTALL_DOCDIR}/licenses" RENAME ${package})
 endforeach()

@@ -10,7 +10,7 @@ for group in "$@"; do
         libboost1.81-dev libbson-dev libbz2-dev libcli11-dev libfmt-dev libgmock-dev libgtest-dev
         libicu-dev libidn-dev libintelrdfpmath-dev libjemalloc-dev liblz4-dev libpcre2-dev
         libprotobuf-dev librapidcheck-dev librocksdb-dev libsnappy-dev libssl-dev libtomlplusplus-dev
-        libxxhash-dev libzstd-dev zlib1g-dev)
+        liblingua-stopwords-perl libstemmer-dev libxxhash-dev libzstd-dev zlib1g-dev)
       ;;
     optimize) packages+=(bolt-19 libbolt-19-dev libclang-rt-19-dev lld-19 llvm-19) ;;
     test)

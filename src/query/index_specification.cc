@@ -10,6 +10,7 @@
 #include "document/text.h"
 #include "query/match/match_node.h"
 #include "query/path_values.h"
+#include "query/text/text_index.h"
 
 namespace waybill::query {
 namespace {
@@ -41,6 +42,7 @@ Result<IndexField> parse_key_field(const Field& field) {
         .path = std::string(path),
         .derivation = type == "2d" ? Derivation::planar_cells : Derivation::spherical_cells};
   }
+  if (type == "text") return IndexField{.path = std::string(path), .derivation = Derivation::terms};
   if (path == "$**" || path.ends_with(".$**") ||
       (value.is_string() && value.as_string() != "hashed")) {
     return refuse_index("the index type {} is not supported",
@@ -74,6 +76,7 @@ Result<std::vector<IndexField>> parse_key_pattern(DocumentView pattern) {
   }
   std::vector<IndexField> fields;
   for (const Field& field : pattern) {
+    if (field.name == text::weight_field && text::has_text_field(pattern)) continue;
     if (std::ranges::count(fields, field.name, &IndexField::path) != 0) {
       return make_error(ErrorCode::bad_value, "the index key field '{}' is repeated", field.name);
     }
@@ -161,7 +164,7 @@ Result<bool> parse_option(const Field& option, IndexSpecification& index,
       return make_error(ErrorCode::type_mismatch, "The field '{}' must be a number", name);
   } else if (name == "collation") {
     RETURN_IF_ERROR(parse_collation(value, index, normalized));
-  } else if (name == "dropDups") {
+  } else if (name == "dropDups" || (index.text && text::is_text_option(name))) {
     // MongoDB ignores the obsolete dropDups too.
     return true;
   } else if (name == "storageEngine" || name == "wildcardProjection" || name == "clustered" ||
@@ -190,7 +193,9 @@ Status check_option_combination(const IndexSpecification& index, DocumentView sp
     return make_error(ErrorCode{16764}, "Currently hashed indexes cannot guarantee uniqueness");
   }
   if (index.is_unique && index.has_derived_field())
-    return refuse_index("a unique geospatial index is not supported");
+    return refuse_index("a unique text or geospatial index is not supported");
+  if (index.text && !index.get_collation().is_simple())
+    return refuse_index("a text index requires the option collation: {{locale: 'simple'}}");
   if (!(index.min_coordinate < index.max_coordinate))
     return make_error(ErrorCode::invalid_options, "the min of a 2d index must be below its max");
   if (!is_id_index(index)) return {};
@@ -273,7 +278,13 @@ Result<IndexSpecification> IndexSpecification::parse(DocumentView specification,
   RETURN_IF_ERROR(check_required_field(specification, "key", BsonType::document));
   RETURN_IF_ERROR(check_required_field(specification, "name", BsonType::string));
   IndexSpecification index;
-  ASSIGN_OR_RETURN(index.fields, parse_key_pattern(specification.get("key").as_document()));
+  std::string key(specification.get("key").payload());
+  if (text::has_text_field(DocumentView(key))) {
+    ASSIGN_OR_RETURN(key, text::normalize_key_pattern(DocumentView(key)));
+    ASSIGN_OR_RETURN(text::TextIndex text_index, text::TextIndex::parse(specification));
+    index.text = std::make_shared<const text::TextIndex>(std::move(text_index));
+  }
+  ASSIGN_OR_RETURN(index.fields, parse_key_pattern(DocumentView(key)));
   index.name = is_id_index(index) ? "_id_" : specification.get("name").as_string();
   if (index.name.empty() || index.name.find('\0') != std::string::npos) {
     return refuse_index("an index name cannot be empty or contain a null byte");
@@ -286,7 +297,7 @@ Result<IndexSpecification> IndexSpecification::parse(DocumentView specification,
     return refuse_index("the index version v={} is not 1 or 2", document::format_value(version));
   }
   document::Builder normalized;
-  normalized.append_int32("v", 2).append_value("key", specification.get("key"));
+  normalized.append_int32("v", 2).append_document("key", DocumentView(key));
   normalized.append_string("name", index.name);
   for (const Field& option : specification) {
     if (option.name == "key" || option.name == "name" || option.name == "v" || option.name == "ns")
@@ -300,6 +311,7 @@ Result<IndexSpecification> IndexSpecification::parse(DocumentView specification,
   RETURN_IF_ERROR(check_option_combination(index, specification));
   if (std::ranges::count(index.fields, Derivation::spherical_cells, &IndexField::derivation) > 0)
     normalized.append_int32("2dsphereIndexVersion", 3);
+  if (index.text) index.text->append_options(normalized);
   index.document = normalized.finish();
   return index;
 }
@@ -364,9 +376,15 @@ Result<bool> check_new_index(const IndexSpecification& index,
                         "An existing index has the same name as the requested index: {}",
                         index.name);
     }
-    if (index.expire_after_seconds == namesake->expire_after_seconds) return false;
+    if (index.expire_after_seconds == namesake->expire_after_seconds &&
+        (!index.text || *index.text == *namesake->text))
+      return false;
   }
   for (const IndexSpecification& other : existing) {
+    if (index.text && other.text) {
+      return make_error(ErrorCode::index_options_conflict,
+                        "a collection has at most one text index, which is {}", other.name);
+    }
     if (!has_same_signature(index, other) || (is_restore && !has_equal_filter(index, other)))
       continue;
     return make_error(ErrorCode::index_options_conflict,

@@ -33,6 +33,28 @@ QueryContext get_pinned_context(QueryContext context) {
   return context;
 }
 
+std::string pin_text_index(DocumentView variables, DocumentView index) {
+  document::Builder result;
+  for (const Field& variable : variables) {
+    if (!is_pinned_field(variable.name) || !variable.value.is_document()) {
+      result.append_field(variable);
+      continue;
+    }
+    // The first field of a name hides that of an enclosing query.
+    result.begin_document(pinned_field).append_document("text_index", index);
+    result.append_fields(variable.value.as_document()).end_nested();
+  }
+  return result.finish();
+}
+
+DocumentView get_pinned_text_index(DocumentView variables) {
+  const auto [name, value] = variables.get_first_field();
+  const ValueView index = is_pinned_field(name) && value.is_document()
+                              ? value.as_document().get("text_index")
+                              : ValueView();
+  return index.is_document() ? index.as_document() : DocumentView();
+}
+
 bool is_pinned_field(std::string_view name) { return name == pinned_field; }
 
 }  // namespace waybill::query

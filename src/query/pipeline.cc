@@ -7,6 +7,7 @@
 #include "query/aggregation/stage_list.h"
 #include "query/aggregation/transformation.h"
 #include "query/expression/expression.h"
+#include "query/text/score_stages.h"
 #include "query/work_budget.h"
 
 namespace waybill::query {
@@ -59,6 +60,7 @@ Result<StagePointer> parse_stage(std::span<const Field> stages, const QueryConte
   }
   if (name == "$bucketAuto") return parse_bucket_auto_stage(stage.value, context, resources);
   if (name == "$setWindowFields") return parse_window_stage(stage.value, context, resources);
+  if (name == text::set_score_stage) return text::parse_score_stage(stage.value, context);
   if (name == merge_distinct_stage)
     return make_merge_distinct_stage(context.collation, resources.memory_limit_bytes);
   if (name == "$sort" || name == "$sample" || name == partial_sample_stage ||

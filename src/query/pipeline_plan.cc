@@ -10,6 +10,7 @@
 #include "query/aggregation/transformation.h"
 #include "query/expression/expression.h"
 #include "query/pipeline.h"
+#include "query/text/score_stages.h"
 
 namespace waybill::query {
 namespace {
@@ -65,7 +66,8 @@ std::string make_needed_projection(std::span<const Field> stages) {
 void divide_stages(std::span<const Field> stages, PipelinePlan& plan) {
   const auto boundary = std::ranges::find_if_not(stages, [](const Field& stage) {
     return stage.name == "$match" || stage.name == "$unwind" ||
-           stage.name == distinct_values_stage || is_transformation_stage(stage.name);
+           stage.name == distinct_values_stage || stage.name == text::set_score_stage ||
+           is_transformation_stage(stage.name);
   });
   std::vector<Field> shard_stages(stages.begin(), boundary);
   std::vector<Field> router_stages(boundary, stages.end());

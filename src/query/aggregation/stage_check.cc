@@ -80,6 +80,8 @@ Status check_pipeline(DocumentView stages, const QueryContext& context, int dept
   RETURN_IF_ERROR(validate_variables(context));
   ASSIGN_OR_RETURN(const std::vector<Field> written_stages, get_stage_fields(stages));
   for (const auto& [name, operand] : written_stages) {
+    // Generated stages trust their input and their position.
+    if (name.starts_with("$_")) return make_unknown_stage_error(name);
     if (name == "$match" && operand.is_document() &&
         !geo::find_near_condition(operand.as_document()).value.is_missing())
       return make_error(ErrorCode{5626500},
@@ -93,10 +95,6 @@ Status check_pipeline(DocumentView stages, const QueryContext& context, int dept
       RETURN_IF_ERROR(check_router_stage(remaining, context, depth));
     } else {
       RETURN_IF_ERROR(Pipeline::compile(DocumentView(encode_stages(pure_stages)), context));
-    }
-    // Generated stages trust their input and their position.
-    for (const Field& stage : pure_stages) {
-      if (stage.name.starts_with("$_")) return make_unknown_stage_error(stage.name);
     }
     remaining = remaining.subspan(std::max<std::size_t>(pure_stages.size(), 1));
   }

@@ -4,6 +4,7 @@
 #include "query/aggregation/bucket_stages.h"
 #include "query/aggregation/stage.h"
 #include "query/geo/near_stage.h"
+#include "query/text/score_stages.h"
 
 namespace waybill::query {
 namespace {
@@ -111,7 +112,7 @@ Result<std::string> expand_stage_aliases(DocumentView stages, const QueryContext
       expanded.begin_document("").append_field(stage).end_nested();
     }
   }
-  return expanded.finish();
+  return text::replace_score_references(expanded.finish());
 }
 
 std::optional<std::int64_t> get_needed_count(std::span<const Field> stages) {

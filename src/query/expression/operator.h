@@ -124,7 +124,6 @@ std::span<const Operator> get_object_operators();
 std::span<const Operator> get_regex_operators();
 std::span<const Operator> get_selection_operators();
 std::span<const Operator> get_string_operators();
-std::span<const Operator> get_text_operators();
 
 // Fails if a value of `byte_count` bytes is larger than max_value_bytes.
 Status check_value_size(std::size_t byte_count);

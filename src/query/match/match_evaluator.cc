@@ -9,6 +9,7 @@
 #include "query/geo/region.h"
 #include "query/match/branch_index.h"
 #include "query/match/match_node.h"
+#include "query/text/search.h"
 #include "query/validation/json_schema.h"
 #include "query/work_budget.h"
 
@@ -74,6 +75,7 @@ std::int64_t count_elements(DocumentView array) {
 }
 
 Result<bool> match_whole_document(const MatchNode& node, DocumentView document) {
+  if (node.kind == MatchKind::text) return node.operands->search->matches(document);
   if (node.kind == MatchKind::near) return node.operands->proximity->matches(document, node.path);
   if (node.kind == MatchKind::expression)
     return evaluate_condition(*node.operands->expression, document);

@@ -10,6 +10,7 @@
 #include "query/match/branch_index.h"
 #include "query/match/match_node.h"
 #include "query/name_table.h"
+#include "query/text/search.h"
 #include "query/validation/json_schema.h"
 #include "query/work_budget.h"
 
@@ -34,8 +35,7 @@ constexpr auto bit_operators = make_name_table<MatchKind>({
     {"$bitsAnyClear", MatchKind::bits_any_clear},
 });
 
-constexpr auto unsupported_operators =
-    std::to_array<std::string_view>({"$where", "$text", "$sampleRate"});
+constexpr auto unsupported_operators = std::to_array<std::string_view>({"$where", "$sampleRate"});
 
 template <typename... Arguments>
 Error make_bad_value(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
@@ -139,16 +139,19 @@ std::size_t count_nodes(const MatchNode& node, MatchKind kind) {
 }
 
 // `filter` is empty if `root` is only a condition.
-Status check_near_position(const MatchNode& root, DocumentView filter) {
+Status check_search_positions(const MatchNode& root, DocumentView filter) {
   const std::size_t count = count_nodes(root, MatchKind::near);
-  if (count > 1) return make_bad_value("a filter can have only one $near");
+  const std::size_t text_count = count_nodes(root, MatchKind::text);
+  if (count + text_count > 1) return make_bad_value("a filter can have only one $near or $text");
+  if (text_count > 0 && text::find_text_operand(filter).is_missing())
+    return make_bad_value("$text cannot be negated");
   if (count == 0 || !geo::find_near_condition(filter).value.is_missing()) return {};
   return make_bad_value("$near must be a condition of the whole filter");
 }
 
 Result<MatchNode> complete_tree(Result<MatchNode> root, DocumentView filter, Collation collation) {
   if (!root.ok()) return root;
-  RETURN_IF_ERROR(check_near_position(*root, filter));
+  RETURN_IF_ERROR(check_search_positions(*root, filter));
   complete_node(*root, collation);
   return root;
 }
@@ -417,6 +420,13 @@ Result<MatchNode> parse_clause(const Field& field, ExpressionPolicy policy) {
     ASSIGN_OR_RETURN(JsonSchema schema, parse_json_schema(value));
     return make_leaf(MatchKind::schema, {},
                      {.schema = std::make_shared<const JsonSchema>(std::move(schema))});
+  }
+  if (name == "$text") {
+    if (policy.context == nullptr && !policy.skips_expressions)
+      return make_bad_value("$text can only be applied to the top-level document");
+    ASSIGN_OR_RETURN(text::Search search, text::Search::parse(value, policy.context));
+    return make_leaf(MatchKind::text, text::term_field,
+                     {.search = std::make_shared<const text::Search>(std::move(search))});
   }
   if (name != "$expr") return refuse_operator(name);
   if (policy.skips_expressions) return MatchNode{.kind = MatchKind::expression};

@@ -30,7 +30,8 @@ std::string_view get_action(DocumentView options) {
   return get_choice(options, "validationAction", "error");
 }
 
-// Returns an operator or a variable in `expression` whose value differs between evaluations.
+// Returns an operator or a variable in `expression` whose value differs between evaluations, or
+// that needs an index.
 std::string_view find_unrepeatable_term(ValueView expression) {
   if (expression.is_string()) {
     const std::string_view variable = document::split_path(expression.as_string()).head;
@@ -39,7 +40,10 @@ std::string_view find_unrepeatable_term(ValueView expression) {
   if (!expression.is_container()) return {};
   for (const auto& [name, value] : expression.as_document()) {
     if (name == "$literal" || name == "$jsonSchema") continue;
-    const std::string_view term = name == "$rand" ? name : find_unrepeatable_term(value);
+    const std::string_view term =
+        name == "$rand" || name == "$text" || name == "$near" || name == "$nearSphere"
+            ? name
+            : find_unrepeatable_term(value);
     if (!term.empty()) return term;
   }
   return {};

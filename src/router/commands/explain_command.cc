@@ -6,6 +6,7 @@
 #include "router/read/collection_source.h"
 #include "router/read/query_plan.h"
 #include "router/read/shard_scan.h"
+#include "router/read/text_search.h"
 #include "router/write/write_command.h"
 
 namespace waybill::router {
@@ -137,6 +138,7 @@ Task<Status> explain_plan(Context& context, QueryPlan& plan, bool includes_execu
 Task<Status> explain_request(Context& context, bool includes_execution) {
   CO_ASSIGN_OR_RETURN(QueryPlan plan, co_await plan_request(context));
   CO_RETURN_IF_ERROR(co_await require_collation_support(context, plan.get_collation()));
+  CO_RETURN_IF_ERROR(co_await bind_text_search(context, plan));
   while (true) {
     Status status = co_await explain_plan(context, plan, includes_execution);
     if (status.ok() || status.error().code != plan_needs_resolution) co_return status;

@@ -1,9 +1,11 @@
+#include "query/text/search.h"
 #include "router/commands/handlers.h"
 #include "router/dispatch/config_calls.h"
 #include "router/evaluation.h"
 #include "router/protocol/client_error.h"
 #include "router/protocol/namespace_name.h"
 #include "router/read/let_variables.h"
+#include "router/read/text_search.h"
 #include "router/transaction/transaction_write.h"
 #include "router/write/write_executor.h"
 
@@ -133,10 +135,7 @@ class WriteOperation final : public Operation {
         RETURN_IF_ERROR(authorize_options(context_, *command_));
         pin_variables(context_, *command_, variables_);
         stage_ = Stage::checked;
-        for (const WriteStatement& statement : command_->statements) {
-          if (statement.collation && !statement.collation->is_simple())
-            return require_collation_support(context_, *statement.collation);
-        }
+        if (std::ranges::any_of(command_->statements, needs_catalog)) return prepare_statements();
         [[fallthrough]];
       case Stage::checked:
         RETURN_IF_ERROR(std::exchange(task_status, {}));
@@ -173,6 +172,26 @@ class WriteOperation final : public Operation {
     executing_in_transaction,
     replying
   };
+
+  static bool has_text_search(const WriteStatement& statement) {
+    return !query::text::find_text_operand(statement.filter).is_missing();
+  }
+  static bool needs_catalog(const WriteStatement& statement) {
+    return statement.collation || has_text_search(statement);
+  }
+
+  Task<Status> prepare_statements() {
+    for (const WriteStatement& statement : command_->statements) {
+      if (!statement.collation || statement.collation->is_simple()) continue;
+      CO_RETURN_IF_ERROR(co_await require_collation_support(context_, *statement.collation));
+      break;
+    }
+    if (std::ranges::none_of(command_->statements, has_text_search)) co_return Status();
+    CO_ASSIGN_OR_RETURN(variables_, co_await bind_text_index(
+                                        context_, context_.request.collection_name, variables_));
+    command_->let_variables = DocumentView(variables_);
+    co_return Status();
+  }
 
   Task<Status> parse_large_command() {
     command_ = co_await run_in_background(

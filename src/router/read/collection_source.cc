@@ -8,6 +8,7 @@
 #include "router/read/near_scan.h"
 #include "router/read/shard_scan.h"
 #include "router/read/stage_sources.h"
+#include "router/read/text_search.h"
 
 namespace waybill::router {
 namespace {
@@ -107,6 +108,7 @@ Task<Result<QueryPlan>> expand_view(Context& context, QueryPlan plan, DocumentVi
                           context, {scan.let_variables(), plan.get_collation()}, stages, prepend,
                           scan.ByteSizeLong() + plan.router_stages.size()));
   adopt_pipeline(std::move(combined), plan);
+  CO_RETURN_IF_ERROR(co_await bind_text_search(context, plan));
   co_return plan;
 }
 
@@ -137,6 +139,7 @@ Task<Status> pin_collation(Context& context, QueryPlan& plan) {
 }
 
 Task<Result<SourcePointer>> open_collection_source(Context& context, QueryPlan plan) {
+  CO_RETURN_IF_ERROR(co_await bind_text_search(context, plan));
   auto source = std::make_unique<CollectionSource>(std::move(plan));
   CO_RETURN_IF_ERROR(co_await source->open(context));
   co_return source;

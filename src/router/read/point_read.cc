@@ -4,6 +4,7 @@
 #include <google/protobuf/wire_format_lite.h>
 
 #include "query/projection.h"
+#include "query/text/search.h"
 #include "router/dispatch/dispatcher.h"
 #include "router/evaluation.h"
 #include "router/protocol/namespace_name.h"
@@ -142,6 +143,8 @@ class PointRead final : public Operation, rpc::ReplyReader {
     std::optional<query::PointKey> point = query::select_point_key(
         find_->filter, *view.pattern, /*is_collated=*/false, std::move(key));
     if (!point || (!point->is_document_key && !find_->is_limited_to_one)) return false;
+    if (!point->is_exact && !query::text::find_text_operand(find_->filter).is_missing())
+      return false;
     const ShardId shard = view.table->find_owner(point->key);
     if (!point->is_document_key) {
       create_scan_call(*view.table, shard, *point);

@@ -6,6 +6,7 @@
 #include "query/geo/cells.h"
 #include "query/geo/proximity.h"
 #include "query/geo/region.h"
+#include "query/text/search.h"
 
 namespace waybill::shard {
 namespace {
@@ -49,10 +50,34 @@ Result<geo::Geometry> parse_spherical_location(const query::IndexSpecification& 
                         : geometry.error().message);
 }
 
+Result<std::vector<Value>> list_term_values(const query::text::TextIndex& index,
+                                            DocumentView document) {
+  ASSIGN_OR_RETURN(const auto strings, index.list_strings(document));
+  absl::flat_hash_set<std::string> known_terms;
+  std::vector<Value> values;
+  for (const auto& [text, weight, language] : strings) {
+    for (const std::string& term : query::text::list_terms(text, *language)) {
+      if (known_terms.insert(term).second) values.push_back(Value::make_string(term));
+    }
+  }
+  return values;
+}
+
+// The router has read the index that the search holds, which may have been replaced since.
+Status check_text_index(const query::text::Search& search,
+                        std::span<const query::IndexSpecification> indexes) {
+  const auto index = std::ranges::find_if(
+      indexes, [](const query::IndexSpecification& each) { return each.text != nullptr; });
+  if (!search.get_index() || index == indexes.end()) return query::text::make_missing_index_error();
+  if (*index->text == *search.get_index()) return {};
+  return make_error(ErrorCode::query_plan_killed, "the text index was replaced during the query");
+}
+
 }  // namespace
 
 Result<std::vector<Value>> derive_values(const query::IndexSpecification& index,
                                          const IndexField& field, DocumentView document) {
+  if (!field.is_geospatial()) return list_term_values(*index.text, document);
   std::vector<Value> values;
   for (const ValueView location : geo::list_locations(document, field.path)) {
     ASSIGN_OR_RETURN(const geo::Geometry geometry,
@@ -65,8 +90,14 @@ Result<std::vector<Value>> derive_values(const query::IndexSpecification& index,
   return values;
 }
 
-query::ValueBounds find_derived_bounds(const IndexField& /*field*/,
-                                       const query::MatchNode& predicate) {
+query::ValueBounds find_derived_bounds(const IndexField& field, const query::MatchNode& predicate) {
+  if (!field.is_geospatial()) {
+    if (predicate.kind != MatchKind::text || !predicate.operands->search->get_index()) return {};
+    std::vector<std::string> points;
+    for (const std::string& term : predicate.operands->search->get_index_terms())
+      points.push_back(document::encode_key(Value::make_string(term)));
+    return query::ValueBounds::from_points(std::move(points));
+  }
   if (predicate.kind != MatchKind::region && predicate.kind != MatchKind::near) return {};
   const query::MatchOperands& operands = *predicate.operands;
   std::vector<document::KeyInterval> intervals;
@@ -80,6 +111,12 @@ query::ValueBounds find_derived_bounds(const IndexField& /*field*/,
 Status check_required_indexes(const query::MatchNode& filter,
                               std::span<const query::IndexSpecification> indexes) {
   for (const query::MatchNode& predicate : query::get_conjuncts(filter)) {
+    if (predicate.kind == MatchKind::text)
+      RETURN_IF_ERROR(check_text_index(*predicate.operands->search, indexes));
+    if (predicate.kind == MatchKind::any_of) {
+      for (const query::MatchNode& branch : predicate.children)
+        RETURN_IF_ERROR(check_required_indexes(branch, indexes));
+    }
     if (predicate.kind != MatchKind::near) continue;
     const bool is_planar = predicate.operands->proximity->unit == geo::Proximity::Unit::planar;
     const auto serves_predicate = [&](const IndexField& field) {
