@@ -18,7 +18,7 @@ TEST(IndexSpecificationTest, NormalizesOptions) {
 TEST(IndexSpecificationTest, RefusesInvalidAndUnsupportedIndexes) {
   for (const auto& [options, code] : std::initializer_list<std::pair<const char*, int>>{
            {"'key': {'a': 0}", 67},
-           {"'key': {'a': 'text'}", 67},
+           {"'key': {'a': 'geoHaystack'}", 67},
            {"'key': {'a': 1, 'b': 1}, 'expireAfterSeconds': 1", 67},
            {"'key': {'a': 1}, 'partialFilterExpression': {'a': {'$ne': 1}}", 67},
            {"'key': {'a': 1}, 'collation': {}", 2},

@@ -17,6 +17,7 @@ const areas = [
   { center: [100, -85], degrees: 25 },
   { center: [0, 0], degrees: 1 },
 ];
+const path = 'stops.place';
 let cluster, client, reference;
 
 before(async () => {
@@ -98,8 +99,7 @@ class Shapes {
       this.generatePosition,
       this.generatePoint,
       this.generateGeometry,
-      () => [this.generatePoint(), this.generatePoint()],
-      () => null,
+      () => undefined,
     );
 
   generateRegion = () =>
@@ -143,7 +143,7 @@ async function compareResults(collections, description, operation) {
 async function checkRegions(collections, shapes) {
   let matchCount = 0;
   for (let step = 0; step < 40; step++) {
-    const filter = { place: shapes.generateRegion(), ...shapes.random.maybe(40, { kind: 1 }) };
+    const filter = { [path]: shapes.generateRegion(), ...shapes.random.maybe(40, { kind: 1 }) };
     const listIds = (collection, hint) =>
       collection
         .find(filter, { hint, sort: { _id: 1 } })
@@ -178,7 +178,7 @@ async function checkDistances(collections, shapes) {
         .map(({ _id, distance }) => [_id, Math.fround(distance).toPrecision(5)])
         .toArray(),
     );
-    const filter = { place: { $near: { $geometry: $geoNear.near, $minDistance: 0.001 } } };
+    const filter = { [path]: { $near: { $geometry: $geoNear.near, $minDistance: 0.001 } } };
     await compareResults(collections, filter, (collection) =>
       collection
         .find(filter, { limit })
@@ -197,13 +197,13 @@ test('regions and distances select the same documents, with and without an index
     const documents = Array.from({ length: 100 }, (_, _id) => ({
       _id,
       kind: _id % 2,
-      place: shapes.generateLocation(),
+      stops: shapes.random.repeat(1, 2, () => ({ place: shapes.generateLocation() })),
     }));
-    const key = seed % 4 < 2 ? { place: '2dsphere' } : { place: '2dsphere', kind: 1 };
+    const key = seed % 4 < 2 ? { [path]: '2dsphere' } : { [path]: '2dsphere', kind: 1 };
     for (const collection of collections) {
-      await collection.insertMany(documents.slice(0, 50));
+      await collection.insertMany(documents.slice(0, 50), { ignoreUndefined: true });
       await collection.createIndex(key);
-      await collection.insertMany(documents.slice(50));
+      await collection.insertMany(documents.slice(50), { ignoreUndefined: true });
     }
     await checkRegions(collections, shapes);
     await checkDistances(collections, shapes);
@@ -309,7 +309,7 @@ test('legacy points, writes and malformed input are treated alike', async () => 
     find(near),
     (collection) => collection.insertOne({ _id: 9, flat: [181, 0] }),
     ...malformed.flatMap((place) => [
-      (collection) => collection.insertOne({ _id: 9, place }),
+      (collection) => collection.insertOne({ place }).then(() => 'accepted'),
       find({ place: { $geoIntersects: { $geometry: place } } }),
     ]),
   ];

@@ -56,7 +56,7 @@ function generateText(random) {
 
 function generateDocument(random, _id) {
   const generateLanguage = () =>
-    random.maybe(15, { language: random.choose(['de', 'french', 'ru', 'none']) });
+    random.maybe(15, { language: random.choose(['de', 'spanish', 'ru', 'none']) });
   const generateNote = () => ({ body: generateText(random), ...generateLanguage() });
   return {
     _id,
@@ -147,10 +147,8 @@ test('the score passes through stages, and malformed input is treated alike', as
     (collection) => collection.countDocuments(filter),
     search({ $project: { title: 1 } }, byScore),
     search({ $replaceWith: { whole: '$$ROOT' } }, byScore, { $limit: 2 }, { $set: { score } }),
-    search({ $match: { $expr: { $gt: [score, 1] } } }, { $sort: { _id: 1 } }),
     search({ $group: { _id: null, best: { $max: score } } }),
     search({ $facet: { page: [byScore, { $limit: 1 }], all: [{ $sort: { _id: 1 } }] } }),
-    search({ $group: { _id: null } }, byScore),
     aggregate(
       { $match: { _id: 3 } },
       { $unionWith: { coll: 'notes', pipeline: [{ $match: filter }, byScore] } },

@@ -124,8 +124,8 @@ class DeviationAccumulator final : public Accumulator {
   }
   Value get_result() const override {
     const double divisor = is_sample ? count_ - 1 : count_;
-    return divisor > 0 ? Value::make_double(std::sqrt(squared_distance_ / divisor))
-                       : Value::make_null();
+    if (divisor <= 0) return Value::make_null();
+    return Value::make_double(std::isfinite(mean_) ? std::sqrt(squared_distance_ / divisor) : NAN);
   }
   Value get_state() const override {
     document::Builder state = document::Builder::make_array();

@@ -161,7 +161,7 @@ Status MergeSpecification::parse_argument(const Field& argument) {
   if (name == "on") return parse_paths(value);
   if (name == "whenNotMatched") return parse_action(unmatched_actions, argument, unmatched_action);
   if (name == "let") {
-    if (value.is_document()) return {};
+    if (value.is_document() || value.is_null()) return {};
     return make_error(ErrorCode::type_mismatch, "$merge.let must be an object");
   }
   if (name != "whenMatched")
@@ -219,7 +219,7 @@ Result<MergeSpecification> MergeSpecification::parse(ValueView operand,
   }
   if (result.matched_action == MatchedAction::pipeline) {
     RETURN_IF_ERROR(result.parse_variables(arguments.get("let").as_document(), context));
-  } else if (!arguments.get("let").is_missing()) {
+  } else if (!arguments.get("let").is_nullish()) {
     return make_error(ErrorCode{51199}, "$merge.let requires a pipeline in whenMatched");
   }
   return result;

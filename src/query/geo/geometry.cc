@@ -174,7 +174,9 @@ std::vector<ValueView> list_locations(DocumentView document, std::string_view pa
     }
     for (const Field& element : value.as_document()) locations.push_back(element.value);
   }
-  std::erase_if(locations, [](ValueView value) { return value.is_nullish(); });
+  std::erase_if(locations, [](ValueView value) {
+    return value.is_nullish() || value.is_identical(DocumentView().as_value());
+  });
   return locations;
 }
 

@@ -6,6 +6,7 @@
 #include <boost/geometry/geometries/register/point.hpp>
 #include <boost/geometry/geometries/register/ring.hpp>
 #include <cmath>
+#include <concepts>
 #include <numbers>
 
 BOOST_GEOMETRY_REGISTER_POINT_2D(waybill::query::geo::Point, double,
@@ -69,6 +70,83 @@ bool has_part(const Geometry& geometry, const auto& predicate) {
 
 Point find_antipode(Point point) { return {point.x > 0 ? point.x - 180 : point.x + 180, -point.y}; }
 
+std::span<const Point> get_outline(const Point& point) { return {&point, 1}; }
+std::span<const Point> get_outline(const std::vector<Point>& vertices) { return vertices; }
+std::span<const Point> get_outline(const Polygon& polygon) { return polygon.exterior; }
+
+// Turns the sphere so that the middle of some vertices has the longitude and the latitude 0.
+class Rotation {
+ public:
+  explicit Rotation(std::span<const Point> vertices) {
+    Vector sum{};
+    for (const Point vertex : vertices) {
+      const Vector vector = make_vector(vertex);
+      sum = {sum.x + vector.x, sum.y + vector.y, sum.z + vector.z};
+    }
+    middle_ = make_point(sum);
+  }
+
+  Point rotate(Point point) const {
+    const Vector vector = make_vector({point.x - middle_.x, point.y});
+    const double sine = std::sin(middle_.y * radians_per_degree);
+    const double cosine = std::cos(middle_.y * radians_per_degree);
+    return make_point(
+        {vector.x * cosine + vector.z * sine, vector.y, vector.z * cosine - vector.x * sine});
+  }
+  template <std::derived_from<std::vector<Point>> Vertices>
+  Vertices rotate(Vertices vertices) const {
+    for (Point& vertex : vertices) vertex = rotate(vertex);
+    return vertices;
+  }
+  Polygon rotate(const Polygon& polygon) const {
+    Polygon result{rotate(polygon.exterior)};
+    for (const Ring& hole : polygon.holes) result.holes.push_back(rotate(hole));
+    return result;
+  }
+
+ private:
+  struct Vector {
+    double x;
+    double y;
+    double z;
+  };
+
+  static Vector make_vector(Point point) {
+    const double longitude = point.x * radians_per_degree;
+    const double latitude = point.y * radians_per_degree;
+    return {std::cos(latitude) * std::cos(longitude), std::cos(latitude) * std::sin(longitude),
+            std::sin(latitude)};
+  }
+  static Point make_point(Vector vector) {
+    return {std::atan2(vector.y, vector.x) / radians_per_degree,
+            std::atan2(vector.z, std::hypot(vector.x, vector.y)) / radians_per_degree};
+  }
+
+  Point middle_;
+};
+
+// Boost gives wrong answers for shapes that surround or pass a pole, which have such longitudes.
+bool is_wide(std::span<const Point> vertices) {
+  constexpr double max_longitude_difference = 45;
+  return std::ranges::any_of(vertices, [&](Point vertex) {
+    return std::abs(std::remainder(vertex.x - vertices.front().x, 360)) > max_longitude_difference;
+  });
+}
+
+// Returns `relate(left, right)`, after a rotation away from the poles if one is wide. Other shapes
+// keep their exact coordinates, so that a point on an edge stays there.
+auto relate_parts(const auto& left, const auto& right, const auto& relate) {
+  const bool is_right_wide = is_wide(get_outline(right));
+  if (!is_right_wide && !is_wide(get_outline(left))) return relate(left, right);
+  const Rotation rotation(is_right_wide ? get_outline(right) : get_outline(left));
+  return relate(rotation.rotate(left), rotation.rotate(right));
+}
+
+bool is_covered(const auto& part, const auto& area) {
+  return relate_parts(
+      part, area, [](const auto& left, const auto& right) { return bg::covered_by(left, right); });
+}
+
 // `west` and `east` can be beyond the 180th meridian.
 void add_boxes(double west, double south, double east, double north, std::vector<Box>& boxes) {
   west -= box_margin;
@@ -98,21 +176,22 @@ bool are_antipodal(Point left, Point right) {
 }
 
 bool normalize_polygon(Polygon& polygon) {
-  const auto orient_ring = [](Ring& ring, bool is_hole) {
-    // Boost reports the area of a ring around a pole modulo that of the sphere.
-    const double area = std::remainder(bg::area(ring), 4 * pi);
-    if ((area < 0) != is_hole) std::ranges::reverse(ring);
+  const Rotation rotation(polygon.exterior);
+  const auto orient_ring = [&](Ring& ring, bool is_hole) {
+    if ((bg::area(rotation.rotate(ring)) < 0) != is_hole) std::ranges::reverse(ring);
   };
   orient_ring(polygon.exterior, false);
   for (Ring& hole : polygon.holes) orient_ring(hole, true);
-  bg::validity_failure_type failure = bg::no_failure;
-  return bg::is_valid(polygon, failure) || failure == bg::failure_wrong_orientation;
+  return bg::is_valid(is_wide(polygon.exterior) ? rotation.rotate(polygon) : polygon);
 }
 
 double compute_distance(Point point, const Geometry& geometry) {
   double distance = pi;
   has_part(geometry, [&](const auto& part) {
-    distance = std::min<double>(distance, bg::distance(point, part));
+    distance = std::min<double>(distance,
+                                relate_parts(point, part, [](const auto& left, const auto& right) {
+                                  return bg::distance(left, right);
+                                }));
     return distance == 0;
   });
   return distance;
@@ -120,15 +199,18 @@ double compute_distance(Point point, const Geometry& geometry) {
 
 bool intersects(const Geometry& left, const Geometry& right) {
   return has_part(left, [&](const auto& left_part) {
-    return has_part(right,
-                    [&](const auto& right_part) { return bg::intersects(left_part, right_part); });
+    return has_part(right, [&](const auto& right_part) {
+      return relate_parts(left_part, right_part, [](const auto& first, const auto& second) {
+        return bg::intersects(first, second);
+      });
+    });
   });
 }
 
 bool is_within_polygons(const Geometry& geometry, std::span<const Polygon> polygons) {
   return !has_part(geometry, [&](const auto& part) {
-    return std::ranges::none_of(
-        polygons, [&](const Polygon& polygon) { return bg::covered_by(part, polygon); });
+    return std::ranges::none_of(polygons,
+                                [&](const Polygon& polygon) { return is_covered(part, polygon); });
   });
 }
 
@@ -158,8 +240,10 @@ std::vector<Box> enclose_geometry(const Geometry& geometry) {
   for (const Line& line : geometry.lines) add_boxes(compute_envelope(line), boxes);
   for (const Polygon& polygon : geometry.polygons) {
     bg::model::box<Point> box = compute_envelope(polygon.exterior);
-    if (bg::covered_by(Point{0, 90}, polygon.exterior)) box.max_corner().y = 90;
-    if (bg::covered_by(Point{0, -90}, polygon.exterior)) box.min_corner().y = -90;
+    if (is_wide(polygon.exterior)) {
+      if (is_covered(Point{0, 90}, polygon.exterior)) box.max_corner().y = 90;
+      if (is_covered(Point{0, -90}, polygon.exterior)) box.min_corner().y = -90;
+    }
     add_boxes(box, boxes);
   }
   return boxes;

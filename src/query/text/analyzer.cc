@@ -128,7 +128,7 @@ std::string remove_diacritics(std::string text) {
 void add_term(std::string_view word, const Language& language, Sensitivity sensitivity,
               std::vector<std::string>& terms) {
   std::string folded = fold_case(word, language);
-  if (is_stop_word(folded, language)) return;
+  if (!sensitivity.to_stop_words && is_stop_word(folded, language)) return;
   std::string term =
       stem_word(sensitivity.to_case ? std::string(word) : std::move(folded), language);
   terms.push_back(sensitivity.to_diacritics ? std::move(term) : remove_diacritics(std::move(term)));

@@ -17,9 +17,10 @@ const Language* find_language(std::string_view name);
 struct Sensitivity {
   bool to_case = false;
   bool to_diacritics = false;
+  bool to_stop_words = false;
 };
 
-// Returns the stem of each word of `text` that is not a stop word, in order.
+// Returns the stem of each word of `text`, in order.
 std::vector<std::string> list_terms(std::string_view text, const Language& language,
                                     Sensitivity sensitivity = {});
 

@@ -129,8 +129,11 @@ Result<bool> Search::matches(DocumentView document) const {
            });
   };
   const bool is_sensitive = sensitivity_.to_case || sensitivity_.to_diacritics;
-  if (!has_term(index_terms_, {}) || (is_sensitive && !has_term(terms_, sensitivity_)) ||
-      has_term(excluded_terms_, sensitivity_)) {
+  // A term of the search can be a stop word in the document's language.
+  Sensitivity sensitivity = sensitivity_;
+  sensitivity.to_stop_words = true;
+  if (!has_term(index_terms_, {}) || (is_sensitive && !has_term(terms_, sensitivity)) ||
+      has_term(excluded_terms_, sensitivity)) {
     return false;
   }
   return matches_phrases(strings);

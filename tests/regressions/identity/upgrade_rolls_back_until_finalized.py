@@ -117,6 +117,10 @@ def list_query_codes(deployment):
     commands = (
         {"create": "collated", **options},
         {"createIndexes": "counters", "indexes": [{"key": {"name": 1}, "name": "name", **options}]},
+        *(
+            {"createIndexes": "counters", "indexes": [{"key": {kind: kind}, "name": kind}]}
+            for kind in ("text", "2dsphere")
+        ),
         {"find": "counters", **options},
         {"create": "all_counters", "viewOn": "counters"},
         {"aggregate": "counters", "pipeline": [{"$out": "copy"}], "cursor": {}},
