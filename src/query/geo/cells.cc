@@ -1,6 +1,7 @@
 #include "query/geo/cells.h"
 
 #include <algorithm>
+#include <array>
 
 #include "query/geo/sphere.h"
 
