@@ -70,7 +70,7 @@ bool is_ascii(std::string_view text) { return std::ranges::all_of(text, absl::as
 
 // `character` is negative for a malformed sequence.
 bool is_delimiter(UChar32 character, const Language& language) {
-  if (character < 0) return true;
+  if (character <= 0) return true;
   if (character < 0x80 && absl::ascii_isalnum(static_cast<unsigned char>(character))) return false;
   if (character == '\'') return language.code != "en";
   constexpr std::array properties{UCHAR_WHITE_SPACE,    UCHAR_PATTERN_SYNTAX,
