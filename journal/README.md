@@ -74,6 +74,7 @@ The files describe the code at the time of the decision. [bugs/](bugs) has one w
 - [Collations](collation.md)
 - [Window functions, views and `$out`](windows_and_views.md)
 - [Geospatial and text search](geo_and_text.md)
+- [A public test suite and three applications](conformance.md)
 - [Validators as part of a collection's metadata](validators.md)
 - [Requests by a shard key other than `_id`](shard_key_lookups.md)
 - [Batches of writes without the shard key](keyless_batches.md)

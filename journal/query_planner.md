@@ -51,3 +51,7 @@ that are slower than MongoDB. The long `$in` has not been profiled.
 The same run showed two costs that no choice of plan removes. A phone prefix such as `/^\+4479/` had no bounds, because the prefix ended at the
 first backslash (116 ms against 1.8). An `$or` of 500 pairs tested each fetched document against the branches one by one (565 ms against 108).
 With escapes in the prefix, and with `BranchIndex`, which finds the branches by their common equality, a second such run gave 0.77 ms against 2.5, and 49 against 124.
+
+At a million shipments, one run in which both systems ran at once gave only hints, since some later shapes came out negative. The worst ratios to MongoDB's CPU time were 6.9 for `distinct` of the customers,
+4.0 for the `$in` of 10,000 barcodes, and 2.1 for a depot's newest 20. The first reads one document for each value, because a key has lost the type of its number. None of the three has been profiled or changed.
+A group on the shard key is still merged on the router; at 50,000 shipments it took 0.58 of MongoDB's CPU time.
