@@ -223,7 +223,7 @@ class FunctionParser {
     if (bound.is_string() && bound.as_string() == "unbounded") return Value();
     if (bound.is_string() && bound.as_string() == "current") return Value::make_int32(0);
     if (!bound.is_string()) {
-      ASSIGN_OR_RETURN(const Value value, parse_constant(bound, "the bound of a window"));
+      ASSIGN_OR_RETURN(Value value, parse_constant(bound, "the bound of a window"));
       if (requires_integer ? value.view().to_exact_int64().has_value() : value.view().is_number())
         return value;
     }
