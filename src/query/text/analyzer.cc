@@ -157,6 +157,7 @@ std::vector<std::string> list_terms(std::string_view text, const Language& langu
   };
   for (std::size_t offset = 0; offset < text.size();) {
     UChar32 character = 0;
+    // NOLINTNEXTLINE(bugprone-inc-dec-in-conditions): in the macro of ICU.
     U8_NEXT(bytes, offset, text.size(), character);
     if (is_delimiter(character, language)) {
       end_word(offset);

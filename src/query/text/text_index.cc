@@ -102,7 +102,8 @@ Status TextIndex::add_fields(DocumentView fields, const std::string& prefix,
   // Bounds the copies under a wildcard; parse_weights refuses a longer path.
   for (const auto& [name, value] : fields) {
     if (name == language_field_ || (!value.is_string() && !value.is_container())) continue;
-    if (name.find('.') != std::string_view::npos && !weights_.contains(wildcard)) continue;
+    if (name.find('.') != std::string_view::npos && !weights_.contains(std::string(wildcard)))
+      continue;
     RETURN_IF_ERROR(
         add_value(value, prefix.substr(0, max_path_bytes).append(name), language, strings));
   }
