@@ -54,8 +54,9 @@ The build with the first three rows ran beside release 0.2.0, with one router ea
 | Follower reads, 5,000/s | 0.4, 0.5 | 9.9, 10.3 |
 | A lone reader; a lone writer | 41, 40; 164, 152 | 23, 24; 130, 126 |
 
-Reads of many keys and range scans were slower, and I did not find out why. The scans also took 254 µs on the read threads against 39, so they probably met value files that were not cached yet. In the
-runs that only wrote, write-backs and garbage collection took more time than the loops.
+Reads of many keys and range scans were slower, so I repeated them with commit f6187d83. The former took 101 and 91 µs on the primary, and 45 and 39 at 3,000/s. Scans took 459 and 614, then 368 and 454, then 338 and 365 in
+three consecutive periods, while the read threads' time fell to nothing. So most of that difference is the first read of value files, and 8% remains unexplained. Documents of 200 KB took 171 µs per read
+and 283 to 286 per update in both builds. In the runs that only wrote, write-backs and garbage collection often took more time than the loops.
 
 ### The write queue
 
