@@ -2,8 +2,8 @@
 // Measures the speed of range moves and of a rebuild of cold data, beside the checked main job.
 //
 // A collection that no request touches starts on one of two shards. All its ranges move to the other
-// shard, one follower of which then starts on an empty disk. Then that shard is drained. Every
-// document is read at the end.
+// shard, from files in the order of their load, and return from files in key order. Then a follower
+// of their shard starts on an empty disk, and that shard is drained. Every document is read at the end.
 import { rm } from 'node:fs/promises';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { parseArgs } from 'node:util';
@@ -31,7 +31,7 @@ const options = parseArgs({
     rate: { type: 'string', default: '25000' },
     // The number of secondary indexes of the cold collection, up to 2.
     indexes: { type: 'string', default: '0' },
-    cases: { type: 'string', default: 'idle,move,rebuild,drain' },
+    cases: { type: 'string', default: 'idle,move,return,rebuild,drain' },
     rounds: { type: 'string', default: '3' },
   },
 }).values;
@@ -185,6 +185,7 @@ for (let round = 0; round < Number(options.rounds); round++) {
       await loadCollections(cluster);
       if (cases.includes('idle')) await measureCase('idle', () => sleep(idleMs, {}));
       if (cases.includes('move')) await measureCase('move', () => moveColdRanges(cluster));
+      if (cases.includes('return')) await measureCase('return', () => moveColdRanges(cluster));
       if (cases.includes('rebuild')) {
         const follower = await emptyFollower(cluster);
         await measureCase('rebuild', () => rebuildFollower(cluster, follower));

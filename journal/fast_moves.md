@@ -67,7 +67,20 @@ CPU time is from one profile each, on 4 CPUs of a busy guest.
 
 On an idle guest, beside 25,000 operations/s, the first unthrottled move with runs reached only **50 MiB/s**, at a write p99 of 15.8 ms. I had expected the CPU time to be the limit. That rate is close to what the
 I/O budget's minimum allows. The budget halves while log syncs take twice their baseline, and a sync that carries a run of 256 KiB does so by itself. This cause is inferred, because the run did not record the budget; the
-benchmark now does. A migration may now add 2 ms to the mean, and each run is released at once instead of waiting for the clients' batch. **Neither change has been timed, so the target of 200 MiB/s is not shown,
+benchmark now does. A migration may now add 2 ms to the mean, and each run is released at once instead of waiting for the clients' batch. **Neither change has been timed on an idle guest, so the target of 200 MiB/s is not shown,
 and the default limit stays at 24 MiB/s.** The fence's protocol is unchanged, and its length was not measured again.
+
+With both changes, single runs of 1 to 1.5 GiB on a busy 32-core guest gave:
+
+| Load average | Case | MiB/s | Budget, MiB/s | Read / write p99, ms |
+|---|---|---|---|---|
+| About 70 | Beside the main job, whose p99 alone was 12.4 / 17.2 | 46 | 170 | 21.8 / 33.8 |
+| About 70 | No main job | 40 | 116 | |
+| About 60 | Beside it, with `election_timeout_ms=1600`, so that no commit counts as late | 52 | 121 | 18.2 / 32.8 |
+| About 40 | Beside it, from files in the order of their load | 118 | 214 | 4.5 / 22.5 |
+| About 40 | The return, from files in key order | 147 | 208 | 7.9 / 42.0 |
+
+So the budget no longer holds a move at its minimum, and something else limits it on a busy host, even without clients. The donor's reads are the next suspect: one thread reads 1 MiB at a time, with no
+second read in flight. The last row also suggests that the write p99 exceeds its target before 200 MiB/s while six members share one disk.
 
 In the same run, a rebuild reached 398 MiB/s of documents, or 189 MiB/s of files, at a write p99 of 11.9 ms. The earlier code was not timed there, so the gain of the overlapped verification is not known.
