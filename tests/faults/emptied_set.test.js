@@ -232,6 +232,39 @@ test('recover-config rebuilds the catalog with every write, and fences the forme
   assert.equal(await last.db('tracking').collection('shipments').countDocuments(), 101);
 });
 
+test('recover-config keeps collations, views, and text and geospatial indexes', async (context) => {
+  const { cluster, client } = await startLoadedCluster(context);
+  const place = { type: 'Point', coordinates: [10, 50] };
+  const collation = { locale: 'de', strength: 1 };
+  const depots = await client.db('tracking').createCollection('depots', { collation });
+  await depots.createIndexes([
+    { key: { city: 1 }, unique: true },
+    { key: { place: '2dsphere' } },
+    { key: { note: 'text' }, collation: { locale: 'simple' } },
+  ]);
+  await depots.insertOne({ city: 'Köln', place, note: 'door jammed' });
+  const pipeline = [{ $match: { depot: 1 } }];
+  await client.db('tracking').createCollection('odd', { viewOn: 'shipments', pipeline });
+  await restartSet(cluster, 'config', removeData);
+  const target = ['--settings', path.join(cluster.directory, 'run/router-0.toml')];
+  for (const name of ['shard0', 'shard1']) {
+    const [{ port }] = await cluster.getMembers(name);
+    target.push('--shard', `${name}/127.0.0.1:${port}`);
+  }
+  await runProcess(waybillBinary, ['cluster', 'recover-config', '--yes', ...target]);
+
+  const database = (await connectToRestartedRouter(cluster)).db('tracking');
+  const recovered = database.collection('depots');
+  const filters = [
+    { city: 'KOLN' },
+    { place: { $near: { $geometry: place } } },
+    { $text: { $search: 'jam' } },
+  ];
+  for (const filter of filters) assert.equal((await recovered.find(filter).toArray()).length, 1);
+  await assert.rejects(recovered.insertOne({ city: 'koln' }), { code: 11000 });
+  assert.equal(await database.collection('odd').countDocuments(), 50);
+});
+
 test('a config service that was rolled back creates no collection', async (context) => {
   const { cluster, client } = await startLoadedCluster(context);
   const createCollection = async (owner, database) => {
