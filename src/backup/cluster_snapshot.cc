@@ -6,6 +6,7 @@
 #include "config/catalog/catalog_storage.h"
 #include "config/commands/cluster_plans.h"
 #include "messages/config_methods.h"
+#include "messages/global_index.h"
 #include "messages/lost_ranges.h"
 #include "messages/shard_record.h"
 #include "shard/conversions.h"
@@ -220,7 +221,9 @@ std::string ClusterSnapshot::find_unstable_collection() const {
 
 std::optional<std::string> ClusterSnapshot::find_name_in_cut(
     const config::Collection& collection) const {
-  if (!collection.is_visible()) return std::nullopt;
+  // A restore builds a global index again.
+  if (!collection.is_visible() || messages::is_entry_collection(collection.get_name()))
+    return std::nullopt;
   const auto is_renamed_to_collection = [&](const auto& entry) {
     const config::CollectionRecord& record = entry.second.record;
     return record.state() == config::CollectionRecord::RENAMING &&

@@ -11,6 +11,7 @@
 #include "config/commands/read_service.h"
 #include "config/commands/router_relay.h"
 #include "config/operations/collection_coordinator.h"
+#include "config/operations/global_index_coordinator.h"
 #include "config/operations/migration_coordinator.h"
 #include "config/reconciliation/catalog_verifier.h"
 #include "config/reconciliation/claim_reports.h"
@@ -37,6 +38,7 @@ struct PrimaryTasks {
     tasks.spawn(supervisor.run_rounds());
     tasks.spawn(run_primary_balancer(context));
     tasks.spawn(retire_lost_sets(context));
+    tasks.spawn(run_global_index_coordinator(context));
   }
 
   CollectionCoordinator collections;

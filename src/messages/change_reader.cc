@@ -5,6 +5,7 @@
 
 #include "base/prefetch.h"
 #include "messages/change_tail.h"
+#include "messages/global_index.h"
 #include "rpc/frame.h"
 #include "runtime/condition.h"
 
@@ -279,6 +280,7 @@ std::optional<rpc::Peer> select_next_member(const replication::ReplicaSetClient&
 }  // namespace
 
 bool is_in_scope(const ChangesRequest& request, std::string_view name) {
+  if (is_entry_collection(name)) return false;
   if (request.scopes().empty()) return is_in_scope(request.scope(), name);
   const auto has_scope = [&](std::string_view scope) {
     return std::binary_search(request.scopes().begin(), request.scopes().end(), scope);

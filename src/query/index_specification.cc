@@ -130,12 +130,14 @@ Status parse_collation(ValueView value, IndexSpecification& index, document::Bui
 Result<bool> parse_option(const Field& option, IndexSpecification& index,
                           document::Builder& normalized) {
   const auto& [name, value] = option;
-  if (name == "unique" || name == "sparse" || name == "hidden" || name == "background") {
+  if (name == "unique" || name == "sparse" || name == "hidden" || name == "global" ||
+      name == "background") {
     if (!value.is_boolean() && !value.is_number()) {
       return make_error(ErrorCode::type_mismatch, "The field '{}' must be a boolean", name);
     }
     if (name == "unique") index.is_unique = value.is_truthy();
     if (name == "sparse") index.is_sparse = value.is_truthy();
+    if (name == "global") index.is_global = value.is_truthy();
     if (name == "hidden") index.is_hidden = value.is_truthy();
     if (value.is_truthy() || name == "sparse" || name == "background") {
       normalized.append_boolean(name, value.is_truthy());
@@ -181,7 +183,26 @@ bool is_id_index(const IndexSpecification& index) {
          index.fields.front().has_values();
 }
 
+Status check_global_index(const IndexSpecification& index) {
+  const auto has_position = [](const IndexField& field) {
+    return has_numeric_component(field.path);
+  };
+  const std::array<std::pair<bool, std::string_view>, 5> features{{
+      {index.is_hidden, "be hidden"},
+      {index.expire_after_seconds.has_value(), "have expireAfterSeconds"},
+      {!index.get_collation().is_simple(),
+       "have a collation; pass {locale: 'simple'} if the collection has one"},
+      {std::ranges::any_of(index.fields, &IndexField::is_hashed), "have a hashed field"},
+      {std::ranges::any_of(index.fields, has_position), "have a number in a field's path"},
+  }};
+  for (const auto& [is_used, text] : features) {
+    if (is_used) return refuse_index("the global index {} cannot {}", index.name, text);
+  }
+  return {};
+}
+
 Status check_option_combination(const IndexSpecification& index, DocumentView specification) {
+  if (index.is_global) RETURN_IF_ERROR(check_global_index(index));
   if (index.is_sparse && !index.partial_filter.empty()) {
     return refuse_index("cannot mix \"partialFilterExpression\" and \"sparse\" options");
   }
@@ -203,7 +224,7 @@ Status check_option_combination(const IndexSpecification& index, DocumentView sp
     return make_error(ErrorCode::bad_value, "The key of an _id index must be {{_id: 1}}");
   }
   for (const char* name :
-       {"unique", "sparse", "hidden", "expireAfterSeconds", "partialFilterExpression"}) {
+       {"unique", "sparse", "hidden", "global", "expireAfterSeconds", "partialFilterExpression"}) {
     if (specification.get(name).is_missing()) continue;
     return make_error(ErrorCode::invalid_index_specification_option,
                       "The field '{}' is not valid for an _id index specification", name);
@@ -262,7 +283,8 @@ bool has_equivalent_filter(const IndexSpecification& left, const IndexSpecificat
 // Two indexes with one signature are the same index, whatever their names and other options.
 bool has_same_signature(const IndexSpecification& left, const IndexSpecification& right) {
   return left.fields == right.fields && left.is_unique == right.is_unique &&
-         left.is_sparse == right.is_sparse && has_equivalent_filter(left, right);
+         left.is_global == right.is_global && left.is_sparse == right.is_sparse &&
+         has_equivalent_filter(left, right);
 }
 
 IndexSpecification make_plain_index(DocumentView key, std::string_view name) {
@@ -403,6 +425,7 @@ Result<bool> check_new_index(const IndexSpecification& index,
 }
 
 Status check_index_for_sharding(const IndexSpecification& index, const ShardKeyPattern& pattern) {
+  if (index.is_global) return {};
   const auto key_fields = pattern.get_fields();
   const auto mismatch = std::ranges::mismatch(key_fields, index.fields, {},
                                               &ShardKeyPattern::KeyField::path, &IndexField::path);
@@ -420,6 +443,7 @@ Status check_index_for_sharding(const IndexSpecification& index, const ShardKeyP
 
 bool needs_index_entries(const IndexSpecification& index, const ShardKeyPattern& pattern) {
   const auto key_fields = pattern.get_fields();
+  if (index.is_global) return false;
   if (!index.get_collation().is_simple()) return true;
   if (is_id_index(index)) return key_fields.front().path != "_id" || key_fields.size() > 1;
   if (index.is_unique || index.is_sparse || !index.partial_filter.empty() ||

@@ -56,6 +56,8 @@ struct IndexSpecification {
   bool is_unique = false;
   bool is_sparse = false;
   bool is_hidden = false;
+  // Its entries are sharded by its first field; see docs/global_indexes.md.
+  bool is_global = false;
   // Zero bytes unless the index is partial.
   std::string partial_filter;
   std::optional<std::int64_t> expire_after_seconds;

@@ -2,24 +2,14 @@
 
 #include "document/value.h"
 #include "messages/config_methods.h"
+#include "messages/routing_fetch.h"
 #include "router/changes/change_feed.h"
+#include "router/global_index/index_cache.h"
 #include "router/protocol/command_runner.h"
 #include "router/protocol/connection.h"
 #include "router/transaction/transaction_registry.h"
 
 namespace waybill::router {
-namespace {
-
-routing::RoutingCache::Fetcher make_fetcher(replication::ReplicaSetClient& config_client) {
-  return [&config_client](const routing::RoutingRequest& request, MonotonicTime deadline) {
-    constexpr auto method = messages::config_methods::get_routing;
-    return request.is_linearizable()
-               ? config_client.call_primary_idempotent(method, request, deadline)
-               : config_client.call_any_member(method, request, deadline);
-  };
-}
-
-}  // namespace
 
 Services::Services(Runtime& node_runtime, rpc::Identity identity,
                    replication::ReplicaSet config_set, Options router_options)
@@ -30,7 +20,8 @@ Services::Services(Runtime& node_runtime, rpc::Identity identity,
       process_id(generate_object_id()),
       rpc_client(runtime, std::move(identity), options.rpc),
       config_client(runtime, rpc_client, std::move(config_set), options.replica_set_client),
-      routing_cache(runtime, make_fetcher(config_client), options.routing),
+      routing_cache(runtime, std::bind_front(messages::fetch_routing, std::ref(config_client)),
+                    options.routing),
       shards(runtime, options, rpc_client, config_client, routing_cache),
       health_monitor(runtime, options, rpc_client, config_client, shards,
                      [this] { announce_topology_change(); }),
@@ -46,6 +37,7 @@ Services::Services(Runtime& node_runtime, rpc::Identity identity,
       connection_closed(runtime),
       peers(*this),
       change_feed(std::make_unique<ChangeFeed>(*this)),
+      global_indexes(std::make_unique<GlobalIndexCache>(runtime, config_client)),
       transactions(std::make_unique<TransactionRegistry>(runtime, options, shards)) {}
 
 Services::~Services() = default;

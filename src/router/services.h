@@ -37,6 +37,7 @@ namespace waybill::router {
 class ChangeFeed;
 class CommandRunner;
 class Connection;
+class GlobalIndexCache;
 class SpillDirectory;
 class TransactionRegistry;
 
@@ -120,6 +121,7 @@ struct Services {
   std::shared_ptr<SpillDirectory> spill_directory;
   PeerRouters peers;
   const std::unique_ptr<ChangeFeed> change_feed;
+  const std::unique_ptr<GlobalIndexCache> global_indexes;
   const std::unique_ptr<TransactionRegistry> transactions;
 };
 

@@ -89,6 +89,11 @@ struct Options {
   Duration transaction_lock_delay = 500ms;
   // How long a fence, a drop or a change of the schema waits for prepared transactions.
   Duration transaction_drain_timeout = 1s;
+
+  // The entries of global indexes that writes have left are removed in batches after this delay.
+  Duration entry_removal_delay = 200ms;
+  // The pause between two sweeps for the entries that those removals have missed.
+  Duration entry_sweep_interval = 5min;
   Duration transaction_prepare_timeout = 10s;
   // For each call that carries or asks for a decision.
   Duration transaction_call_timeout = 2s;

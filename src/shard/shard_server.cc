@@ -1,6 +1,7 @@
 #include "shard/shard_server.h"
 
 #include "messages/change_tail.h"
+#include "messages/global_index_methods.h"
 #include "messages/shard_methods.h"
 #include "shard/administration/catalog_confirmation.h"
 #include "shard/administration/claim_reporter.h"
@@ -12,6 +13,7 @@
 #include "shard/administration/shard_claim.h"
 #include "shard/administration/user_replication.h"
 #include "shard/execution/request_gate.h"
+#include "shard/global_index/global_index_context.h"
 #include "shard/migration/donor.h"
 #include "shard/migration/recipient.h"
 #include "shard/ownership/ownership_check.h"
@@ -60,7 +62,8 @@ class ShardServer::Components final : StateMachine::Listener {
         catalog_(runtime),
         ownership_check_(runtime, options_, catalog_),
         statistics_(runtime, context_, ownership_check_),
-        document_writer_(runtime, statistics_),
+        entry_writer_(runtime, context_, client),
+        document_writer_(runtime, statistics_, entry_writer_),
         conflict_queues_(runtime),
         request_gate_(runtime, context_, confirmation_),
         state_machine_(runtime, context_, *this),
@@ -93,6 +96,7 @@ class ShardServer::Components final : StateMachine::Listener {
     member_tasks_.spawn(run_claim_reports(context_, client));
     register_router_methods(server);
     register_config_methods(server);
+    register_global_index_methods(server);
     server.register_handler(methods::begin_transfer, [this](auto&& request) {
       return run_if_confirmed(run_if_converted(donor_.begin_transfer(request)));
     });
@@ -150,6 +154,23 @@ class ShardServer::Components final : StateMachine::Listener {
       request_total.increment();
       return this->serve_router(request, handler(context, request));
     });
+  }
+
+  void register_global_index_methods(rpc::Server& server) {
+    namespace index_methods = messages::global_index_methods;
+    const auto register_method = [&](auto method, std::string_view kind, auto handler) {
+      server.register_handler(
+          method, [this, handler, &request_total = get_request_counter(kind)](auto&& request) {
+            request_total.increment();
+            // None of them uses the wall time.
+            return this->serve_router(messages::GetRequest::default_instance(),
+                                      handler(global_index_context_, request));
+          });
+    };
+    register_method(index_methods::write_entries, "write_entries", write_entries);
+    register_method(index_methods::check_holders, "check_holders", check_holders);
+    register_method(index_methods::find_entries, "find_entries", find_entries);
+    register_method(index_methods::verify_entries, "verify_entries", verify_entries);
   }
 
   void register_router_methods(rpc::Server& server) {
@@ -261,6 +282,8 @@ class ShardServer::Components final : StateMachine::Listener {
     co_await key_converter_.convert_collections();
     primary_tasks_.spawn(cleaner_.run_cleanup());
     while (awaits_confirmation(context_)) co_await catalog_.wait_for_change();
+    primary_tasks_.spawn(entry_writer_.run_removals(), WorkClass::bulk);
+    primary_tasks_.spawn(run_entry_sweeps(global_index_context_));
     primary_tasks_.spawn(run_document_expiry(context_, document_writer_));
   }
 
@@ -304,6 +327,7 @@ class ShardServer::Components final : StateMachine::Listener {
   ShardKeyCache shard_key_cache_{options_.shard_key_cache_slots};
   OwnershipCheck ownership_check_;
   Statistics statistics_;
+  EntryWriter entry_writer_;
   DocumentWriter document_writer_;
   ConflictQueues conflict_queues_;
   RequestGate request_gate_;
@@ -324,6 +348,7 @@ class ShardServer::Components final : StateMachine::Listener {
   KeyConverter key_converter_;
   LostRangeLoader lost_range_loader_;
   TransactionService transactions_;
+  GlobalIndexContext global_index_context_{transactions_.get_context(), entry_writer_};
   TaskGroup primary_tasks_;
   TaskGroup member_tasks_;
 };

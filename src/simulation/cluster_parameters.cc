@@ -118,6 +118,8 @@ void draw_transaction_options(ParameterSource& source, node::Settings& settings)
   DRAW_PARAMETER(source, settings, shard.transaction_prepare_timeout, 100ms, 10s);
   DRAW_PARAMETER(source, settings, shard.transaction_resolve_delay, 1ms, 500ms);
   DRAW_PARAMETER(source, settings, router.snapshot_broadcast_shard_count, 0, 0, 6);
+  DRAW_PARAMETER(source, settings, shard.entry_removal_delay, 1ms, 200ms);
+  DRAW_PARAMETER(source, settings, shard.entry_sweep_interval, 300ms, 5min);
 }
 
 }  // namespace

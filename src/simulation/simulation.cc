@@ -6,6 +6,7 @@
 #include "simulation/data_workload.h"
 #include "simulation/disaster_check.h"
 #include "simulation/fault_injector.h"
+#include "simulation/global_index/reference_workload.h"
 #include "simulation/index_workload.h"
 #include "simulation/load_simulation.h"
 #include "simulation/loss_simulation.h"
@@ -53,7 +54,8 @@ class FaultSimulation {
         fault_injector_(cluster_, recorder_, source, collections_),
         catalog_workload_(cluster_, recorder_, source),
         revocation_workload_(cluster_, recorder_, source, collections_.front()),
-        transaction_workload_(cluster_, recorder_, source) {
+        transaction_workload_(cluster_, recorder_, source),
+        reference_workload_(cluster_, recorder_, source) {
     source.draw_value("fault_phase_duration", fault_phase_duration_,
                       {4s, 4s, 8s, 8s, 8s, 12s, 12s, 30s});
     source.draw_value("first_start_fault_duration", first_start_fault_duration_, {0s, 0s, 0s, 1s});
@@ -72,16 +74,21 @@ class FaultSimulation {
     if (started.ok()) {
       runtime.run_task(administration_workload_.create_collections());
       runtime.run_task(transaction_workload_.create_collections());
+      runtime.run_task(reference_workload_.create_collection());
       run_fault_phase();
       const Duration recovery_start = world_.get_time();
       RecoveryCheck recovery_check(cluster_, recorder_, monitor_, list_all_collections());
-      if (recorder_.get_lost_sets().empty()) transaction_workload_.start_final_check();
+      if (recorder_.get_lost_sets().empty()) {
+        transaction_workload_.start_final_check();
+        reference_workload_.start_final_check();
+      }
       runtime.run_task(recorder_.get_lost_sets().empty()
                            ? recovery_check.run()
                            : check_after_disaster(cluster_, recorder_, monitor_, collections_));
       report.recovery_time = world_.get_time() - recovery_start;
       if (recorder_.get_lost_sets().empty()) {
         runtime.run_task(transaction_workload_.finish());
+        runtime.run_task(reference_workload_.finish());
         runtime.run_task(stream_workload_.finish());
         runtime.run_task(restore_workload_.finish(
             std::bind_front(&TransactionWorkload::add_restored_state, &transaction_workload_)));
@@ -123,6 +130,7 @@ class FaultSimulation {
     catalog_workload_.start();
     revocation_workload_.start();
     transaction_workload_.start();
+    reference_workload_.start();
     fault_injector_.start_with_shards();
     world_.run_for(fault_phase_duration_);
     WAYBILL_LOG(cluster_.get_client_runtime(), warning, "recovery_started",
@@ -132,6 +140,7 @@ class FaultSimulation {
     catalog_workload_.stop();
     revocation_workload_.stop();
     transaction_workload_.stop();
+    reference_workload_.stop();
     data_workload_.stop();
     serial_workload_.stop();
     index_workload_.stop();
@@ -154,6 +163,7 @@ class FaultSimulation {
   CatalogWorkload catalog_workload_;
   RevocationWorkload revocation_workload_;
   TransactionWorkload transaction_workload_;
+  ReferenceWorkload reference_workload_;
   Duration fault_phase_duration_{};
   Duration first_start_fault_duration_{};
   Duration finalization_delay_{};

@@ -1,6 +1,7 @@
 #include "backup/archive/catalog_replay.h"
 
 #include "config/commands/index_plans.h"
+#include "messages/global_index.h"
 #include "routing/routing_table.h"
 
 namespace waybill::backup {
@@ -26,6 +27,7 @@ Status CatalogReplay::apply_change(const messages::Change& change) {
     return make_error(ErrorCode::corruption, "an archived catalog change is malformed");
   }
   for (const config::CollectionChange& changed : entry.collections()) {
+    if (messages::is_entry_collection(changed.record().metadata().name())) continue;
     RETURN_IF_ERROR(apply_collection(changed, time));
   }
   for (const auto& database : entry.databases()) database_names_.insert(database.name());

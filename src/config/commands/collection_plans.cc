@@ -61,18 +61,10 @@ routing::RoutingDelta make_first_map(const CollectionMetadata& metadata,
   return full_map;
 }
 
-// Without split keys, the database's primary shard owns the collection.
-Plan start_incarnation(const Catalog& catalog, CollectionMetadata metadata,
-                       std::vector<std::string> split_keys, HybridTime now) {
-  RETURN_IF_ERROR(validate_collection_name(metadata.name()));
-  RETURN_IF_ERROR(require_no_rename_to(catalog, metadata.name()));
-  RETURN_IF_ERROR(check_database_case(catalog, messages::get_database_part(metadata.name())));
-  CatalogChange change;
-  ASSIGN_OR_RETURN(
-      const ShardId primary_shard,
-      assign_primary_shard(catalog, messages::get_database_part(metadata.name()), change));
-  std::vector<ShardId> owners = catalog.get_available_shards();
-  std::ranges::rotate(owners, std::ranges::find(owners, primary_shard));
+// The first of `owners` get the ranges.
+void add_incarnation(const Catalog& catalog, CollectionMetadata metadata,
+                     std::vector<std::string> split_keys, std::vector<ShardId> owners,
+                     HybridTime now, CatalogChange& change) {
   // The creation would wait for such a shard. The balancer gives it ranges once it is back.
   const auto is_unreachable = [&](ShardId id) { return catalog.unreachable_shards.contains(id); };
   if (!split_keys.empty() && !std::ranges::all_of(owners, is_unreachable))
@@ -88,6 +80,22 @@ Plan start_incarnation(const Catalog& catalog, CollectionMetadata metadata,
   record.set_state(CollectionRecord::CREATING);
   record.set_creation_time(to_underlying(now));
   for (const ShardId owner : owners) record.add_named_shard_ids(to_underlying(owner));
+}
+
+// Without split keys, the database's primary shard owns the collection.
+Plan start_incarnation(const Catalog& catalog, CollectionMetadata metadata,
+                       std::vector<std::string> split_keys, HybridTime now) {
+  RETURN_IF_ERROR(validate_collection_name(metadata.name()));
+  RETURN_IF_ERROR(require_no_rename_to(catalog, metadata.name()));
+  RETURN_IF_ERROR(check_database_case(catalog, messages::get_database_part(metadata.name())));
+  CatalogChange change;
+  ASSIGN_OR_RETURN(
+      const ShardId primary_shard,
+      assign_primary_shard(catalog, messages::get_database_part(metadata.name()), change));
+  std::vector<ShardId> owners = catalog.get_available_shards();
+  std::ranges::rotate(owners, std::ranges::find(owners, primary_shard));
+  add_incarnation(catalog, std::move(metadata), std::move(split_keys), std::move(owners), now,
+                  change);
   return change;
 }
 
@@ -154,6 +162,28 @@ std::uint64_t allocate_incarnation(const Catalog& catalog, HybridTime now, Catal
   cluster.set_last_incarnation(std::max(cluster.last_incarnation() + 1,
                                         std::uint64_t{get_seconds(now)} * incarnations_per_second));
   return cluster.last_incarnation();
+}
+
+Status start_entry_collection(const Catalog& catalog, messages::GlobalIndexId id,
+                              std::uint64_t required_backfill_number, HybridTime now,
+                              CatalogChange& change) {
+  std::vector<ShardId> owners = catalog.get_available_shards();
+  if (owners.empty()) return make_error(ErrorCode::shard_not_found, "every shard is draining");
+  CollectionMetadata metadata;
+  metadata.set_name(messages::make_entry_collection_name(id));
+  metadata.set_shard_key(std::string(ShardKeyPattern().get_document().bytes()));
+  metadata.set_is_sharded(true);
+  metadata.set_required_backfill_number(required_backfill_number);
+  const std::size_t range_count = default_hashed_ranges_per_shard * owners.size();
+  std::vector<std::string> split_keys;
+  for (std::size_t index = 1; index < range_count; ++index) {
+    std::string hash;
+    append_big_endian(hash, std::uint64_t{UINT64_MAX / range_count * index});
+    split_keys.push_back(messages::encode_entry_key(hash));
+  }
+  add_incarnation(catalog, std::move(metadata), std::move(split_keys), std::move(owners), now,
+                  change);
+  return {};
 }
 
 void start_drop(const Catalog& catalog, const Collection& collection, CatalogChange& change) {

@@ -9,6 +9,7 @@
 
 #include "base/hybrid_clock.h"
 #include "config/commands/plan.h"
+#include "messages/global_index.h"
 #include "messages/shard_administration.pb.h"
 
 namespace waybill::config {
@@ -47,5 +48,10 @@ bool is_database_empty(const Catalog& catalog, const std::string& database);
 // Returns the change that ends a re-keying, which failed if there is an `error`.
 CatalogChange finish_rekeying(const Collection& collection,
                               const std::optional<messages::WriteError>& error);
+
+// Adds the creation of a global index's entry collection, with ranges on every shard, to `change`.
+Status start_entry_collection(const Catalog& catalog, messages::GlobalIndexId id,
+                              std::uint64_t required_backfill_number, HybridTime now,
+                              CatalogChange& change);
 
 }  // namespace waybill::config

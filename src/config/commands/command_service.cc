@@ -262,7 +262,8 @@ CommandService::ChangeReply CommandService::create_indexes(
   std::uint64_t operation_id = 0;
   co_return co_await change_referenced(
       request, CommandKind::operation, [&](const Collection& collection) {
-        return plan_index_creation(catalog_, collection, request, operation_id);
+        return plan_index_creation(catalog_, collection, request,
+                                   context_.runtime.generate_hybrid_time(), operation_id);
       });
 }
 

@@ -4,6 +4,7 @@
 #include <ranges>
 #include <vector>
 
+#include "config/commands/collection_plans.h"
 #include "config/commands/range_plans.h"
 #include "document/builder.h"
 #include "messages/write_error.h"
@@ -41,6 +42,7 @@ Result<int> add_indexes(std::vector<IndexSpecification> indexes, CollectionMetad
     definition.set_name(index.name);
     definition.set_specification(index.document);
     definition.set_id(index_version * query::max_index_count + added_count++);
+    definition.set_backfill_number(index.is_global ? 1 : 0);
     metadata.set_index_version(index_version);
     if (!is_id_order) existing.push_back(std::move(index));
   }
@@ -55,6 +57,11 @@ Result<std::vector<IndexSpecification>> parse_request(
                      IndexSpecification::parse(DocumentView(definition.specification())));
     if (collection.record.metadata().is_sharded()) {
       RETURN_IF_ERROR(query::check_index_for_sharding(index, collection.parse_shard_key()));
+    } else if (index.is_global) {
+      return make_error(
+          ErrorCode::cannot_create_index,
+          "the global index {} needs a sharded collection; run shardCollection on {} first",
+          index.name, collection.get_name());
     }
     indexes.push_back(std::move(index));
   }
@@ -141,7 +148,7 @@ Result<bool> change_index(const messages::ModifyCollectionRequest& request,
 }  // namespace
 
 Plan plan_index_creation(const Catalog& catalog, const Collection& collection,
-                         const messages::CreateIndexesRequest& request,
+                         const messages::CreateIndexesRequest& request, HybridTime now,
                          std::uint64_t& operation_id) {
   ASSIGN_OR_RETURN(std::vector<IndexSpecification> indexes, parse_request(collection, request));
   CollectionMetadata metadata = collection.record.metadata();
@@ -171,6 +178,11 @@ Plan plan_index_creation(const Catalog& catalog, const Collection& collection,
   *record.mutable_metadata() = std::move(metadata);
   record.set_building_index_count(*added_count);
   operation_id = record.operation_id();
+  for (const routing::IndexDefinition& index : get_building_indexes(record)) {
+    if (index.backfill_number() == 0) continue;
+    RETURN_IF_ERROR(start_entry_collection(catalog, {collection.get_incarnation(), index.id()},
+                                           index.backfill_number(), now, change));
+  }
   return change;
 }
 

@@ -10,6 +10,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "base/hybrid_clock.h"
 #include "config/commands/plan.h"
 
 namespace waybill::config {
@@ -17,7 +18,7 @@ namespace waybill::config {
 // Goal: the indexes are built. `operation_id` starts as zero and identifies the build that this
 // request waits for, so that its failure is reported rather than repeated.
 Plan plan_index_creation(const Catalog& catalog, const Collection& collection,
-                         const messages::CreateIndexesRequest& request,
+                         const messages::CreateIndexesRequest& request, HybridTime now,
                          std::uint64_t& operation_id);
 
 // Goal: no owner has the indexes. Aborts the build of any of them.

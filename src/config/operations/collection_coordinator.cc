@@ -2,6 +2,7 @@
 
 #include "config/catalog/collection_scan.h"
 #include "config/commands/collection_plans.h"
+#include "config/commands/global_index_plans.h"
 #include "config/commands/index_plans.h"
 #include "config/commands/range_plans.h"
 #include "config/commands/rename_plans.h"
@@ -103,6 +104,11 @@ Task<> CollectionCoordinator::run_step(Step step) {
   while (const Collection* collection = find_collection_at(step)) {
     if (step.state != CollectionRecord::DROPPING && !collection->is_active() &&
         has_owner_in_migration(*collection)) {
+      co_await context_.log.wait_for_change();
+      continue;
+    }
+    if (step.state == CollectionRecord::INDEXING &&
+        !has_settled_entry_collections(context_.catalog, collection->record.metadata())) {
       co_await context_.log.wait_for_change();
       continue;
     }

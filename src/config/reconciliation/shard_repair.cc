@@ -4,6 +4,7 @@
 #include <variant>
 
 #include "config/commands/cluster_plans.h"
+#include "config/commands/global_index_plans.h"
 #include "config/commands/index_plans.h"
 #include "config/commands/range_plans.h"
 #include "config/commands/rename_plans.h"
@@ -120,6 +121,14 @@ messages::ConfirmShardReply compare_unlisted_set(const messages::ShardRecord* re
 
 }  // namespace
 
+Task<Status> require_backfills(const Context& context, ShardId shard) {
+  co_return co_await context.log.commit_plan(no_deadline, [&]() -> Plan {
+    CatalogChange change;
+    invalidate_global_indexes(context.catalog, shard, /*is_forced=*/true, change);
+    return change;
+  });
+}
+
 Task<Result<messages::ConfirmShardReply>> confirm_shard(
     const Context& context, const messages::ConfirmShardRequest& request) {
   ShardCatalog state = request.catalog();
@@ -144,6 +153,8 @@ Task<Result<messages::ConfirmShardReply>> confirm_shard(
     // The shard may have lost its fence or its copy.
     abort_shard_migration(context.catalog, shard, "a shard may have lost log entries", change);
     if (change.migrations().empty()) require_pulled_marks(context.catalog, shard, state, change);
+    if (change.ByteSizeLong() == 0)
+      invalidate_global_indexes(context.catalog, shard, false, change);
     if (change.ByteSizeLong() > 0) return change;
     reply.set_lacks_migration(request.may_log_gap() &&
                               lacks_migration(context.catalog, shard, state));
@@ -160,6 +171,9 @@ Task<Result<messages::ConfirmShardReply>> confirm_shard(
     reply.set_difference("a migration");
     co_return reply;
   }
+  // A backfill that is about to begin has found no lost ranges.
+  if (std::ranges::any_of(repairs, &ShardStep::adds_lost_ranges))
+    CO_RETURN_IF_ERROR(co_await require_backfills(context, shard));
   std::vector<Task<Status>> calls;
   calls.reserve(repairs.size());
   for (const ShardStep& repair : repairs) calls.push_back(send_repair(context, shard, repair));

@@ -10,4 +10,7 @@ namespace waybill::config {
 Task<Result<messages::ConfirmShardReply>> confirm_shard(
     const Context& context, const messages::ConfirmShardRequest& request);
 
+// For a shard that is about to get lost ranges. See invalidate_global_indexes.
+Task<Status> require_backfills(const Context& context, ShardId shard);
+
 }  // namespace waybill::config

@@ -4,6 +4,7 @@
 #include "config/commands/range_plans.h"
 #include "config/commands/rename_plans.h"
 #include "config/reconciliation/catalog_verifier.h"
+#include "config/reconciliation/shard_repair.h"
 #include "config/reconciliation/step_delivery.h"
 #include "config/topology/set_retirement.h"
 #include "config/topology/shard_registration.h"
@@ -116,6 +117,7 @@ Task<Status> replace_lost_shard(const Context& context, const ReplicaSet& replic
   }));
   CO_RETURN_IF_ERROR(co_await context.log.commit_plan(
       no_deadline, [&]() -> Plan { return postpone_renames(catalog, shard); }));
+  CO_RETURN_IF_ERROR(co_await require_backfills(context, shard));
   ReplicaSetClient successor = context.shards.connect_to_set(replica_set);
   CO_RETURN_IF_ERROR(co_await recreate_collections(context, successor));
   co_return co_await context.log.reach_goal(no_deadline,

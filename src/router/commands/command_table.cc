@@ -7,6 +7,7 @@
 #include "router/auth/auth.h"
 #include "router/commands/handlers.h"
 #include "router/dispatch/config_calls.h"
+#include "router/global_index/index_commands.h"
 #include "router/transaction/transaction_commands.h"
 
 namespace waybill::router {
@@ -88,6 +89,7 @@ constexpr std::array commands = std::to_array<Command>({
     {"dropIndexes", change_catalog<run_drop_indexes>, Privilege::define, collection},
     {"collMod", change_catalog<run_modify_collection>, Privilege::define, collection},
     {"listIndexes", run_list_indexes, Privilege::list, collection | read_only},
+    {"verifyGlobalIndex", run_verify_global_index, Privilege::read, collection | read_only},
     {"collStats", run_collection_statistics, Privilege::list, collection | read_only},
     // Checks the privilege on the database of its name.
     {"dataSize", run_data_size, Privilege::authenticated, read_only},

@@ -2,6 +2,7 @@
 #include "router/commands/command_table.h"
 #include "router/commands/handlers.h"
 #include "router/dispatch/config_calls.h"
+#include "router/global_index/index_commands.h"
 #include "router/protocol/namespace_name.h"
 #include "router/read/collection_source.h"
 #include "router/read/query_plan.h"
@@ -56,13 +57,24 @@ std::string_view get_stage_name(const QueryPlan& plan, const Statistics& statist
   return plan.scan.sort().empty() ? "SHARD_MERGE" : "SHARD_MERGE_SORT";
 }
 
-void append_query_planner(Context& context, const QueryPlan& plan, const Statistics& statistics) {
+void append_query_planner(Context& context, const QueryPlan& plan, const Statistics& statistics,
+                          const Candidates* candidates) {
   document::Builder& reply = context.reply;
   reply.begin_document("queryPlanner")
       .append_int32("mongosPlannerVersion", 1)
       .begin_document("winningPlan")
-      .append_string("stage", get_stage_name(plan, statistics))
-      .begin_array("shards");
+      .append_string("stage", get_stage_name(plan, statistics));
+  if (candidates != nullptr) {
+    reply.begin_document("inputStage")
+        .append_string("stage", "GLOBAL_IXSCAN")
+        .append_string("indexName", candidates->index_name)
+        .append_document("keyPattern", DocumentView(candidates->key_pattern))
+        .begin_array("shardNames");
+    for (const ShardId shard : candidates->index_shards)
+      reply.append_string("", context.services.shards.get_shard_name(shard));
+    reply.end_nested().end_nested();
+  }
+  reply.begin_array("shards");
   for (const auto& [shard, shard_statistics] : statistics) {
     reply.begin_document("")
         .append_string("shardName", context.services.shards.get_shard_name(shard))
@@ -113,6 +125,10 @@ void append_execution(Context& context, const QueryPlan& plan, const Statistics&
 
 Task<Status> explain_plan(Context& context, QueryPlan& plan, bool includes_execution) {
   plan.scan.set_explain(true);
+  // Without the config service, it explains what the router knows.
+  std::ignore = co_await run_with_deadline(
+      context.services.runtime, load_global_indexes(context, /*awaits_completion=*/false),
+      context.services.runtime.get_deadline_after(500ms));
   const std::unique_ptr<ShardScan> owned_scan = co_await open_shard_scan(context, plan);
   ShardScan& scan = *owned_scan;
   if (!includes_execution) CO_RETURN_IF_ERROR(co_await scan.fetch_plans(context));
@@ -122,7 +138,7 @@ Task<Status> explain_plan(Context& context, QueryPlan& plan, bool includes_execu
     CO_RETURN_IF_ERROR(co_await scan.fetch_documents(context, plan.scan.limit(), documents));
     returned_count += documents.size();
   }
-  append_query_planner(context, plan, scan.get_statistics());
+  append_query_planner(context, plan, scan.get_statistics(), scan.get_candidates());
   if (includes_execution) append_execution(context, plan, scan.get_statistics(), returned_count);
   const DocumentView command = context.request.body;
   if (context.reply.size() + command.bytes().size() <= document::max_document_bytes) {

@@ -1,3 +1,5 @@
+#include "router/global_index/index_commands.h"
+
 #include <algorithm>
 
 #include "document/json.h"
@@ -235,9 +237,15 @@ Task<Result<IndexCreation>> create_indexes(Context& context, const Specification
 Task<Status> run_create_indexes(Context& context) {
   CO_RETURN_IF_ERROR(check_collection_is_writable(context.request.collection_name));
   CO_ASSIGN_OR_RETURN(const Specifications indexes, co_await parse_new_indexes(context));
+  const bool has_global_index = std::ranges::any_of(indexes, &query::IndexSpecification::is_global);
+  if (has_global_index)
+    CO_RETURN_IF_ERROR(co_await require_finalized_upgrade(context, "a global index"));
   Task<Result<IndexCreation>> task =
       context.transaction ? define_indexes(context, indexes) : create_indexes(context, indexes);
   CO_ASSIGN_OR_RETURN(const IndexCreation creation, co_await task);
+  // The index is built, so a failure only delays its use.
+  if (has_global_index)
+    std::ignore = co_await load_global_indexes(context, /*awaits_completion=*/true);
   context.reply.append_integer("numIndexesBefore", creation.previous_count)
       .append_integer("numIndexesAfter", creation.previous_count + creation.new_count)
       .append_boolean("createdCollectionAutomatically", creation.has_created_collection);

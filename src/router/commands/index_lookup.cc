@@ -28,7 +28,9 @@ const query::IndexSpecification* find_shard_key_index(
   const std::vector<query::IndexField> fields = query::make_shard_key_index(*pattern).fields;
   const query::IndexSpecification* found = nullptr;
   for (const query::IndexSpecification& index : indexes) {
-    if (!index.partial_filter.empty() || index.is_sparse || index.fields != fields) continue;
+    if (!index.partial_filter.empty() || index.is_sparse || index.is_global ||
+        index.fields != fields)
+      continue;
     if (found == nullptr || index.is_unique == metadata.is_shard_key_unique()) found = &index;
   }
   return found;

@@ -2,6 +2,7 @@
 
 #include "router/auth/auth.h"
 #include "router/commands/command_table.h"
+#include "router/global_index/index_cache.h"
 #include "runtime/clock_verification.h"
 
 namespace waybill::router {
@@ -204,6 +205,11 @@ void Dispatcher::fill_header(const routing::RoutingTable& table, ShardId shard,
   ShardState* state = context_.services.shards.find_shard(shard);
   header.set_skips_queue(state != nullptr && state->is_full_for_retries() &&
                          retained_waits_.empty());
+}
+
+void Dispatcher::observe_index_version(std::uint64_t version) {
+  context_.services.global_indexes->observe_version(collection_name_, attempt_position_.incarnation,
+                                                    version);
 }
 
 bool Dispatcher::is_answer(const Error& error) { return get_significance(error) > 0; }

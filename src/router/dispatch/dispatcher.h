@@ -8,6 +8,7 @@
 #include "router/context.h"
 #include "router/protocol/operation.h"
 #include "router/transaction/snapshot_calls.h"
+#include "runtime/await_calls.h"
 #include "runtime/backoff.h"
 #include "runtime/step.h"
 
@@ -59,6 +60,10 @@ class Dispatcher {
     template <typename Reply>
     void record_reply(const Reply& reply) const {
       dispatcher_.context_.profile.record_reply(reply);
+      if constexpr (requires { reply.global_index_version(); }) {
+        if (reply.global_index_version() != 0)
+          dispatcher_.observe_index_version(reply.global_index_version());
+      }
       if constexpr (std::is_same_v<Reply, messages::WriteReply>) {
         state_->commit_time = std::max(state_->commit_time, HybridTime{reply.operation_time()});
       }
@@ -182,6 +187,7 @@ class Dispatcher {
   }
 
   Task<Result<CollectionView>> wait_for_attempt();
+  void observe_index_version(std::uint64_t version);
   CallPlan plan_read_call(ShardId shard, const ReadSettings& settings, messages::ReadMode mode);
   static bool is_answer(const Error& error);
   static RequestKind get_read_kind(const ReadSettings& settings) {
@@ -236,15 +242,5 @@ class Dispatcher {
 // For a command whose $$NOW no shard checks. Fails with clock_unconfirmed if it is wrong, or if
 // the router's time is in doubt and no second clock confirms it.
 Task<Status> confirm_command_time(Context& context);
-
-// Awaits `tasks` concurrently; without further coroutines if there is only one.
-template <typename T>
-Task<std::vector<T>> await_calls(Runtime& runtime, std::vector<Task<T>> tasks) {
-  if (tasks.size() != 1) co_return co_await when_all(runtime, std::move(tasks));
-  std::vector<T> results;
-  T result = co_await tasks.front();
-  results.push_back(std::move(result));
-  co_return results;
-}
 
 }  // namespace waybill::router

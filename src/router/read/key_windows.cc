@@ -24,6 +24,16 @@ KeyWindows::KeyWindows(std::string filter, document::Collation collation,
   if (!is_divided_ && end_index_ > max_undivided_count) merge_intervals();
 }
 
+KeyWindows::KeyWindows(std::vector<std::string> keys) : end_index_(keys.size()) {
+  selection_.intervals.clear();
+  for (std::string& key : keys) {
+    std::string max = key + '\0';
+    selection_.intervals.push_back({std::move(key), std::move(max)});
+  }
+  selection_.is_exact = false;
+  selection_.are_document_keys = true;
+}
+
 void KeyWindows::merge_intervals() {
   const IntervalSet& intervals = selection_.intervals;
   IntervalSet merged;

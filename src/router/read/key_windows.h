@@ -24,6 +24,8 @@ class KeyWindows {
   static constexpr std::size_t max_undivided_count = 16'384;
 
   KeyWindows() = default;
+  // One window of sorted and distinct document keys, whose documents need not match.
+  explicit KeyWindows(std::vector<std::string> keys);
   // Plans one window unless `may_divide`. Takes time in proportion to the filter's size.
   KeyWindows(std::string filter, document::Collation collation,
              const document::ShardKeyPattern& pattern, bool may_divide);

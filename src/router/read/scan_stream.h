@@ -25,6 +25,10 @@ class ScanBuffer {
   std::size_t get_bytes() const { return bytes_; }
   const std::string& get_first_sort_key() const { return entries_.front().sort_key; }
 
+  std::size_t count_entries_through(std::string_view sort_key) const {
+    return std::ranges::count_if(entries_,
+                                 [&](const Entry& entry) { return entry.sort_key <= sort_key; });
+  }
   void append_entry(Entry entry);
   Entry take_first_entry();
   // Sorts the entries stably and keeps the first `limit`, or all if it is zero.

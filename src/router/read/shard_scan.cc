@@ -84,6 +84,12 @@ Task<Status> ShardScan::fetch_documents(Context& context, std::size_t requested_
     }
     if (is_ordered_ && !spilled_sort_) CO_RETURN_IF_ERROR(co_await sort_buffers(context));
     if (spilled_sort_) CO_RETURN_IF_ERROR(co_await spill_buffers(context));
+    if (!needs_round() && lacks_candidates()) {
+      WAYBILL_PROBE(runtime_, "global_index_lookup_widened");
+      is_planned_ = false;
+      view_ = {};
+      continue;
+    }
     // A sort returns whenever it has grown, so that a join can charge the sum of its subqueries.
     // After a failed call it continues, because the dispatcher holds the deadline of the retries.
     if (has_unsorted_stream_ && needs_round() && get_buffered_bytes() > old_buffered_bytes &&
@@ -203,6 +209,9 @@ Task<Status> ShardScan::plan_windows(Context& context) {
   windows_ = co_await KeyWindows::plan(runtime_, filter_, collation, view_, has_free_plan);
   is_ordered_ = !sort.empty();
   key_direction_ = sort.get_scan_direction(*view_.pattern);
+  candidates_.reset();
+  if (has_global_index(context, view_) && !allows_partial_results_)
+    CO_RETURN_IF_ERROR(co_await look_up_candidates(context, collation));
   // A positional projection reads the filter, and so does the planner when there is a sort.
   can_omit_filter_ = windows_.is_exact() && has_free_plan && !is_ordered_ &&
                      !query::has_positional_field(DocumentView(scan_.projection()));
@@ -213,9 +222,41 @@ Task<Status> ShardScan::plan_windows(Context& context) {
   // for an unavailable shard in each window.
   begins_with_few_ranges_ = is_ordered_ && key_direction_ && scan_.limit() > 0 && has_free_plan &&
                             scan_.stages().empty() && windows_.is_one_interval() &&
-                            !allows_partial_results_;
+                            !allows_partial_results_ && !candidates_;
   opened_window_count_ = 0;
   co_return {};
+}
+
+Task<Status> ShardScan::look_up_candidates(Context& context, document::Collation collation) {
+  constexpr std::size_t min_entry_count = 16;
+  constexpr std::size_t growth_factor = 8;
+  if (lookup_entry_count_ >= max_lookup_entry_count) co_return {};
+  const std::uint64_t limit = std::min<std::uint64_t>(scan_.limit(), max_lookup_entry_count);
+  lookup_entry_count_ =
+      std::min(max_lookup_entry_count,
+               std::max({min_entry_count, limit + limit / 4, growth_factor * lookup_entry_count_}));
+  // A shard returns the candidates in key order, so that order would end the scan early.
+  const bool may_truncate = scan_.stages().empty() && !(is_ordered_ && key_direction_);
+  const LookupQuery query{filter_,
+                          collation,
+                          scan_.hint(),
+                          scan_.sort(),
+                          may_truncate ? scan_.limit() : 0,
+                          lookup_entry_count_};
+  CO_ASSIGN_OR_RETURN(std::optional<Candidates> candidates,
+                      co_await find_candidates(context, view_, query));
+  if (!candidates) co_return {};
+  windows_ = KeyWindows(std::move(candidates->keys));
+  candidates_ = std::make_unique<Candidates>(*std::move(candidates));
+  co_return {};
+}
+
+bool ShardScan::lacks_candidates() const {
+  if (!candidates_ || !candidates_->is_truncated || returned_count_ > 0) return false;
+  std::size_t certain_count = 0;
+  for (const ScanStream& stream : streams_)
+    certain_count += stream.buffer.count_entries_through(candidates_->sort_bound);
+  return certain_count < scan_.limit();
 }
 
 void ShardScan::open_window(ShardPartitioner& partitioner) {
@@ -343,11 +384,11 @@ messages::ScanRequest ShardScan::make_request(const Dispatcher& dispatcher,
   messages::ScanRequest request = scan_;
   dispatcher.fill_header(*view_.table, stream.part.shard, *request.mutable_header());
   if (!can_omit_filter_) request.set_filter(get_window_filter());
-  if (windows_.is_divided() || begins_with_few_ranges_)
+  if (windows_.is_divided() || begins_with_few_ranges_ || candidates_)
     request.set_hint(KeyWindows::make_key_order_hint());
   request.set_is_filter_implied(windows_.is_exact());
   // The documents of a sole stream need no sort keys: they precede those of its successors.
-  request.set_packs_documents(allows_packing_ && !spilled_sort_ &&
+  request.set_packs_documents(allows_packing_ && !spilled_sort_ && !candidates_ &&
                               (!is_ordered_ || streams_.size() == 1));
   copy_intervals(stream.part.intervals, *request.mutable_intervals());
   request.set_restrict_to_owned(stream.part.owned_intervals != nullptr);

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "router/dispatch/dispatcher.h"
+#include "router/global_index/candidates.h"
 #include "router/read/document_source.h"
 #include "router/read/key_windows.h"
 #include "router/read/scan_stream.h"
@@ -48,6 +49,8 @@ class ShardScan final : public DocumentSource {
 
   // Reads just enough for each shard to report its plan.
   Task<Status> fetch_plans(Context& context);
+  // Null unless the scan reads the candidates of a global index. They have no keys.
+  const Candidates* get_candidates() const { return candidates_.get(); }
   // Empty unless scan.explain is set.
   const std::map<ShardId, ShardStatistics>& get_statistics() const { return statistics_; }
 
@@ -66,6 +69,10 @@ class ShardScan final : public DocumentSource {
   // Ends the streams whose last call failed, if the result may be partial. Returns false if none.
   bool abandon_failed_streams();
   Task<Status> plan_windows(Context& context);
+  // Replaces windows_ if a global index serves the filter.
+  Task<Status> look_up_candidates(Context& context, document::Collation collation);
+  // True if a document beyond the truncated candidates may belong to the result.
+  bool lacks_candidates() const;
   void open_window(ShardPartitioner& partitioner);
   bool reads_snapshot(const ScanStream& stream) const;
   // Replaces the streams whose keys have moved. Returns true if it has read shards' logs for that.
@@ -113,6 +120,9 @@ class ShardScan final : public DocumentSource {
   // Those not yet opened. The streams belong to the last one that was.
   KeyWindows windows_;
   std::string window_filter_;
+  std::unique_ptr<Candidates> candidates_;
+  // Of the last look-up. It rises while the candidates yield fewer documents than the limit.
+  std::size_t lookup_entry_count_ = 0;
   // The latest time that any batch reported.
   HybridTime operation_time_{};
   // Every document in the intervals matches and nothing else reads the filter, so it is not sent.

@@ -6,6 +6,7 @@
 #include "document/json.h"
 #include "messages/write_error.h"
 #include "router/evaluation.h"
+#include "router/global_index/write_candidates.h"
 #include "router/read/key_windows.h"
 #include "router/write/statement_encoding.h"
 
@@ -132,6 +133,19 @@ Task<Status> KeylessAttempt::run_attempt() {
     KeyWindows keys =
         co_await KeyWindows::plan(context_.services.runtime, statement_.filter.bytes(),
                                   get_collation(statement_, view_), view_, false);
+    // Every earlier attempt must have reached each shard that this one may choose.
+    if (!std::exchange(statement_.has_searched, true) && !command_.has_searched_all_shards &&
+        keys.has_all_keys() && has_global_index(context_, view_)) {
+      CO_ASSIGN_OR_RETURN(auto candidates,
+                          co_await find_write_candidates(context_, view_, command_, index_));
+      dispatcher_.exclude_attempt_time();
+      position_ = view_.table->get_position();
+      if (candidates) {
+        keys = KeyWindows(*std::move(candidates));
+        attempt_ = indexed_attempt;
+      }
+    }
+    command_.has_searched_all_shards |= keys.has_all_keys();
     context_.profile.selects_all_keys |= keys.has_all_keys();
     intervals = keys.take_window(document::Direction::ascending);
   }

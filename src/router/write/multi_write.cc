@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "messages/write_error.h"
+#include "router/global_index/candidates.h"
 #include "router/read/key_windows.h"
 #include "router/write/statement_encoding.h"
 
@@ -48,6 +49,14 @@ Task<Status> MultiWrite::run_batches(CollectionView view) {
   windows_ =
       co_await KeyWindows::plan(context_.services.runtime, statement.filter.bytes(),
                                 get_collation(statement, view), view, statement.hint.empty());
+  // A driver's retry could find other candidates.
+  if (has_global_index(context_, view) && !context_.request.transaction_number) {
+    const LookupQuery query{statement.filter.bytes(), get_collation(statement, view),
+                            statement.hint};
+    CO_ASSIGN_OR_RETURN(std::optional<Candidates> candidates,
+                        co_await find_candidates(context_, view, query));
+    if (candidates) windows_ = KeyWindows(std::move(candidates->keys));
+  }
   context_.profile.selects_all_keys |= windows_.has_all_keys();
   dispatcher_.record_progress();
   while (true) {

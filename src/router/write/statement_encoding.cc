@@ -181,9 +181,15 @@ InsertEncoding encode_insert(WriteCommand& command, std::size_t index,
 
 void encode_base_proposal(WriteCommand& command, const document::ShardKeyPattern& pattern,
                           messages::Statement& message) {
-  message.set_index(max_statement_count);
+  encode_session_value(command, pattern, max_statement_count,
+                       command.generated_values->encode_bases(), message);
+}
+
+void encode_session_value(const WriteCommand& command, const document::ShardKeyPattern& pattern,
+                          std::size_t index, std::string value, messages::Statement& message) {
+  message.set_index(index);
   message.set_kind(messages::STATEMENT_KIND_RECORD_VALUE);
-  message.set_document(command.generated_values->encode_bases());
+  message.set_document(std::move(value));
   // The key depends only on the session. Under a ranged `_id` it is in the range of new documents,
   // and under a hashed key the sessions spread over all shards.
   const document::ObjectId id = document::make_object_id(

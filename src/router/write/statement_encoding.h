@@ -46,6 +46,11 @@ InsertEncoding encode_insert(WriteCommand& command, std::size_t index,
                              const document::ShardKeyPattern& pattern,
                              messages::Statement& message);
 
+// Sets a statement that records `value` under the command's session. Its result holds the first
+// value that any router has recorded with that `index`.
+void encode_session_value(const WriteCommand& command, const document::ShardKeyPattern& pattern,
+                          std::size_t index, std::string value, messages::Statement& message);
+
 // Sets the statement that proposes this router's GeneratedValues for the command. Its result holds
 // those of the first router that proposed any.
 void encode_base_proposal(WriteCommand& command, const document::ShardKeyPattern& pattern,

@@ -35,6 +35,8 @@ struct WriteStatement {
   std::string document_copy;
   // An attempt may have been applied, and no later one has been answered.
   bool is_in_doubt = false;
+  // Without a shard key: an attempt has begun.
+  bool has_searched = false;
   // Set once the outcome is known.
   std::optional<messages::StatementResult> result;
 };
@@ -53,6 +55,11 @@ struct WriteCommand {
   // The high bits of the last attempt number of any statement without a shard key. A shard keeps
   // one attempt number per command, so each must exceed those of the statements that have ended.
   std::uint64_t locate_round = 0;
+  // A statement has searched all shards, which then refuse indexed_attempt.
+  bool has_searched_all_shards = false;
+  // See find_write_candidates.
+  std::uint64_t run_nonce = 0;
+  bool is_first_indexed_run = false;
 };
 
 // Each parses the current command and checks that no argument remains.

@@ -1,8 +1,10 @@
 #include <algorithm>
 #include <functional>
 
+#include "messages/lost_ranges.h"
 #include "shard/administration/operation_runner.h"
 #include "shard/administration/schema_changes.h"
+#include "shard/global_index/backfill.h"
 #include "shard/index/entry_sorter.h"
 #include "shard/index/index_entry.h"
 #include "shard/ownership/catalog_changes.h"
@@ -106,11 +108,12 @@ class EntryCollector {
 class IndexBuild {
  public:
   IndexBuild(LogContext& context, DocumentWriter& document_writer,
-             const routing::CollectionMetadata& metadata)
+             const routing::CollectionMetadata& metadata, bool is_repair)
       : context_(context),
         document_writer_(document_writer),
         metadata_(metadata),
         incarnation_(IncarnationId{metadata.incarnation()}),
+        is_repair_(is_repair),
         write_batch_(context) {}
 
   Task<Status> execute() {
@@ -118,6 +121,61 @@ class IndexBuild {
     CO_RETURN_IF_ERROR(co_await commit_required_step(write_batch_, begin));
     CO_ASSIGN_OR_RETURN(const Collection* collection, find_collection());
     if (collection->record.building_index_ids().empty()) co_return Status();
+    // The shards of the entries may await their repair too. A rebuild follows every repair.
+    if (!is_repair_) CO_RETURN_IF_ERROR(co_await backfill_global_indexes());
+    CO_RETURN_IF_ERROR(co_await build_local_indexes());
+    const WriteBatch::Step finish = [this] { return stage_completion(); };
+    co_return co_await write_batch_.commit_step(finish);
+  }
+
+ private:
+  Task<Status> backfill_global_indexes() {
+    CO_ASSIGN_OR_RETURN(const Collection* collection, find_collection());
+    DocumentCursor cursor(collection->schema, collection->owned.get_intervals());
+    std::vector<const GlobalIndex*> indexes;
+    // A rebuild and a restore must accept the documents that they find.
+    bool is_checked = true;
+    for (const routing::IndexDefinition& definition : metadata_.indexes()) {
+      const GlobalIndex* const index = cursor.get_schema()->find_global_index(definition.id());
+      if (index == nullptr || !is_building(collection->record, definition.id())) continue;
+      indexes.push_back(index);
+      is_checked &= definition.backfill_number() == 1 && !definition.is_restored();
+      // A restore of those ranges would add no entries.
+      if (definition.backfill_number() == 1 && !collection->lost.empty())
+        co_return messages::make_lost_range_error(context_.replica.get_replica_set().name(),
+                                                  metadata_.name());
+    }
+    const std::string position = collection->record.backfill_position();
+    if (indexes.empty() || position == document::key_space_max) co_return Status();
+    cursor.enable_streaming();
+    if (!position.empty()) {
+      WAYBILL_PROBE(context_.runtime, "global_index_backfill_resumed");
+      cursor.set_position(position);
+    }
+    const WriteBatch::Step checkpoint = [&]() -> Status {
+      ASSIGN_OR_RETURN(const Collection* current, find_collection());
+      CollectionRecord record = current->record;
+      record.set_backfill_position(cursor.is_complete() ? std::string(document::key_space_max)
+                                                        : cursor.get_position());
+      stage_collection(write_batch_, incarnation_, record);
+      return {};
+    };
+    for (std::uint64_t checkpoint_count = 0; !cursor.is_complete();) {
+      CO_RETURN_IF_ERROR(co_await backfill_batch(context_, document_writer_.get_entry_writer(),
+                                                 cursor, indexes, is_checked));
+      const std::uint64_t document_count = cursor.get_examined_document_count();
+      if (cursor.is_complete() ||
+          document_count >= checkpoint_count + context_.options.index_checkpoint_documents) {
+        CO_RETURN_IF_ERROR(co_await write_batch_.run_step(checkpoint));
+        checkpoint_count = document_count;
+      }
+    }
+    co_return co_await write_batch_.wait_for_commit();
+  }
+
+  Task<Status> build_local_indexes() {
+    CO_ASSIGN_OR_RETURN(const Collection* collection, find_collection());
+    if (get_building_indexes(*collection).empty()) co_return Status();
 
     DocumentCursor cursor(collection->schema, collection->owned.get_intervals());
     cursor.enable_streaming();
@@ -159,11 +217,9 @@ class IndexBuild {
     for (const Index& index : indexes) {
       if (index.is_unique()) CO_RETURN_IF_ERROR(co_await check_uniqueness(index));
     }
-    const WriteBatch::Step finish = [this] { return stage_completion(); };
-    co_return co_await write_batch_.commit_step(finish);
+    co_return Status();
   }
 
- private:
   Task<Status> read_batch(DocumentCursor& cursor, MatchBatch& batch,
                           std::shared_ptr<EntryCollector> collector) {
     const Options& options = context_.options;
@@ -246,10 +302,21 @@ class IndexBuild {
     *record.mutable_metadata() = metadata_;
     record.clear_building_index_ids();
     record.clear_index_build_position();
+    record.clear_backfill_position();
     for (const Index& index : schema->indexes.get_indexes()) {
       const std::uint64_t id = index.get_id();
       if (!contains_index(old_schema, id) || is_building(collection->record, id)) {
         record.add_building_index_ids(id);
+      }
+    }
+    const auto& old_definitions = collection->record.metadata().indexes();
+    for (const routing::IndexDefinition& index : metadata_.indexes()) {
+      const auto old =
+          std::ranges::find(old_definitions, index.id(), &routing::IndexDefinition::id);
+      if (index.backfill_number() > 0 &&
+          (old == old_definitions.end() || old->backfill_number() != index.backfill_number() ||
+           is_building(collection->record, index.id()))) {
+        record.add_building_index_ids(index.id());
       }
     }
     for (const Index& index : old_schema.indexes.get_indexes()) {
@@ -296,6 +363,7 @@ class IndexBuild {
     CollectionRecord record = collection->record;
     record.clear_building_index_ids();
     record.clear_index_build_position();
+    record.clear_backfill_position();
     record.clear_deferred_metadata();
     stage_collection(write_batch_, incarnation_, record);
     return {};
@@ -305,6 +373,7 @@ class IndexBuild {
   DocumentWriter& document_writer_;
   const routing::CollectionMetadata& metadata_;
   IncarnationId incarnation_;
+  bool is_repair_;
   WriteBatch write_batch_;
   // The document key at which the batch's next step starts; nullopt once the batch is staged.
   std::optional<std::string> next_key_;
@@ -313,8 +382,8 @@ class IndexBuild {
 }  // namespace
 
 Task<Status> build_indexes(LogContext& context, DocumentWriter& document_writer,
-                           routing::CollectionMetadata metadata) {
-  IndexBuild build(context, document_writer, metadata);
+                           routing::CollectionMetadata metadata, bool is_repair) {
+  IndexBuild build(context, document_writer, metadata, is_repair);
   co_return co_await build.execute();
 }
 

@@ -1,5 +1,6 @@
 #include "shard/administration/lost_ranges.h"
 
+#include "messages/global_index.h"
 #include "shard/administration/config_record.h"
 #include "shard/ownership/catalog_changes.h"
 #include "shard/state/paced_read.h"
@@ -86,7 +87,7 @@ LostRangeLoader::LostRangeLoader(LogContext& context, DocumentWriter& document_w
                                  Statistics& statistics, rpc::Server& server)
     : context_(context), document_writer_(document_writer), statistics_(statistics) {
   server.register_handler(methods::list_lost_ranges,
-                          [this](auto&& /*request*/) { return list_lost_ranges(); });
+                          [this](auto&& request) { return list_lost_ranges(request); });
   server.register_handler(methods::begin_load,
                           [this](auto&& request) { return begin_load(request); });
   server.register_handler(methods::load_documents,
@@ -95,13 +96,16 @@ LostRangeLoader::LostRangeLoader(LogContext& context, DocumentWriter& document_w
                           [this](auto&& request) { return finish_load(request); });
 }
 
-Task<Result<messages::ListLostRangesReply>> LostRangeLoader::list_lost_ranges() {
+Task<Result<messages::ListLostRangesReply>> LostRangeLoader::list_lost_ranges(
+    const messages::ListLostRangesRequest& request) {
   CO_ASSIGN_OR_RETURN(const replication::Term term, context_.replica.check_primary());
   messages::ListLostRangesReply reply;
   reply.set_term(to_underlying(term));
   reply.set_awaits_confirmation(awaits_confirmation(context_));
   for (const auto& [incarnation, collection] : context_.catalog.get_collections()) {
-    if (collection.lost.empty()) continue;
+    if (collection.lost.empty() || (messages::is_entry_collection(collection.schema->name) &&
+                                    !request.includes_entry_collections()))
+      continue;
     messages::ListLostRangesReply::Collection& added = *reply.add_collections();
     added.set_incarnation(to_underlying(incarnation));
     added.set_name(collection.record.metadata().name());

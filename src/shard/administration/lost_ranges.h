@@ -33,7 +33,8 @@ class LostRangeLoader {
   // Error messages by storage key.
   using Refusals = std::map<std::string, std::string>;
 
-  Task<Result<messages::ListLostRangesReply>> list_lost_ranges();
+  Task<Result<messages::ListLostRangesReply>> list_lost_ranges(
+      const messages::ListLostRangesRequest& request);
   Task<Result<messages::BeginLoadReply>> begin_load(const messages::BeginLoadRequest& request);
   Task<Result<messages::LoadDocumentsReply>> load_documents(
       const messages::LoadDocumentsRequest& request);

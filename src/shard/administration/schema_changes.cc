@@ -11,7 +11,7 @@ Task<Result<OperationProgress>> SchemaChanges::set_indexes(
   const routing::CollectionMetadata& metadata = request.metadata();
   return poll_operation(index_builds_, IncarnationId{metadata.incarnation()},
                         metadata.index_version() + 1, request.wait_ms(), request.is_repair(),
-                        build_indexes(context_, document_writer_, metadata));
+                        build_indexes(context_, document_writer_, metadata, request.is_repair()));
 }
 
 Task<Result<OperationProgress>> SchemaChanges::rekey_collection(

@@ -13,7 +13,7 @@ class DocumentWriter;
 
 // Builds the indexes that `metadata` adds, under live writes, and drops those that it omits.
 Task<Status> build_indexes(LogContext& context, DocumentWriter& document_writer,
-                           routing::CollectionMetadata metadata);
+                           routing::CollectionMetadata metadata, bool is_repair);
 
 // Copies the collection under its new shard key under live writes, and switches in one entry.
 // Logs a failure before it returns it.

@@ -51,7 +51,8 @@ Verdict check_request(const Catalog& catalog, const messages::RequestHeader& hea
   if (!is_owned(collection->owned, access)) {
     return is_router_ahead ? Verdict::behind : Verdict::misrouted;
   }
-  if (!collection->lost.empty() && is_lost(collection->lost, access)) return Verdict::lost;
+  if (!collection->lost.empty() && !access.ignores_loss && is_lost(collection->lost, access))
+    return Verdict::lost;
   const LockTable& locks = catalog.get_locks();
   if (!locks.empty() && !access.ignores_locks && locks.is_blocked(*collection->schema, access))
     return Verdict::locked;

@@ -24,6 +24,8 @@ struct KeyAccess {
   bool is_follower = false;
   // The caller handles the locks of transactions itself.
   bool ignores_locks = false;
+  // Lost ranges are served too.
+  bool ignores_loss = false;
 };
 
 bool is_owned(const IntervalSet& owned, const KeyAccess& access);

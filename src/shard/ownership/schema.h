@@ -6,6 +6,7 @@
 
 #include "document/shard_key_pattern.h"
 #include "routing/routing.pb.h"
+#include "shard/global_index/global_index.h"
 #include "shard/index/index_set.h"
 #include "shard/state/storage_keys.h"
 
@@ -36,11 +37,17 @@ struct Schema {
   void append_index_prefix(std::string& key, std::uint64_t index_id) const;
   std::string make_index_prefix(std::uint64_t index_id) const;
 
+  // Returns null if there is none.
+  const GlobalIndex* find_global_index(std::uint64_t id) const;
+
   IncarnationId incarnation{};
   std::string name;
   std::uint64_t key_version = 0;
   document::ShardKeyPattern pattern;
   IndexSet indexes;
+  std::vector<GlobalIndex> global_indexes;
+  // See messages::ScanReply.
+  std::uint64_t global_index_version = 0;
   // Null if every document is valid. The router has compiled it, but this host may lack one of its
   // time zones, for example. That error must fail writes, and not the member.
   Result<std::shared_ptr<const query::Validator>> validator = nullptr;

@@ -136,6 +136,7 @@ class DocumentCursor {
   // Adds this cursor's work to a ScanReply, WriteReply or LocateReply.
   template <typename Reply>
   void add_profile(Reply& reply) const {
+    reply.set_global_index_version(schema_->global_index_version);
     reply.set_examined_keys(reply.examined_keys() + examined_key_count_);
     reply.set_examined_documents(reply.examined_documents() + examined_document_count_);
     if (plan_.index != nullptr || !plan_.branches.empty()) reply.set_index_names(get_index_names());

@@ -1,5 +1,6 @@
 #include "shard/transaction/commit_entry.h"
 
+#include "shard/global_index/entry_writer.h"
 #include "shard/statistics/statistics.h"
 #include "shard/transaction/transaction_keys.h"
 #include "shard/write/document_writer.h"
@@ -16,6 +17,8 @@ struct CommitInput {
 
 struct CommitPlan {
   std::vector<Mutation> mutations;
+  // By the index of their write.
+  std::map<std::size_t, std::vector<GlobalKeyChange>> global_changes;
   std::size_t byte_count = 0;
   // Of `mutations`, if they exceed a log entry.
   std::vector<storage::Value> fragments;
@@ -52,6 +55,8 @@ Result<CommitPlan> plan_commit(const CommitInput& input, PlanLimits limits) {
                                 write.new_document, write.is_replacement};
     ChangePlan changed;
     RETURN_IF_ERROR(plan_change(schema, change, {.is_checked = false}, limits, changed));
+    if (!changed.global_changes.empty())
+      plan.global_changes[index] = std::move(changed.global_changes);
     for (Mutation& mutation : changed.mutations) {
       plan.byte_count += get_encoded_size(mutation);
       plan.mutations.push_back(std::move(mutation));
@@ -137,6 +142,11 @@ Task<Status> append_commit_entry(TransactionContext& context, WriteBatch& write_
                       MutationKind::put_uncached);
       stage_records(HybridTime{marker.commit_time()},
                     count_changes(context.read_context.statistics, *input));
+      for (const auto& [index, changes] : plan.global_changes) {
+        const std::shared_ptr<const Schema>& schema = input->schemas[index];
+        context.document_writer.get_entry_writer().record_write(
+            schema, get_document_key(*schema, input->writes[index]), changes);
+      }
       if (fragments) {
         fragments->stage_mutations(write_batch, plan.mutations);
       } else {

@@ -19,15 +19,21 @@ replication::ReplicaSetClient& ShardPeers::get_client(const messages::ShardRecor
   return *client;
 }
 
-Task<ShardPeers::Presence> ShardPeers::look_up_shard(const messages::ShardRecord& shard) {
+replication::ReplicaSetClient& ShardPeers::get_config_client() {
   const Options& options = context_.options;
   if (!config_) config_.emplace(context_.runtime, client_, options.config_set, options.client);
   config_->expect_set_id(context_.catalog.get_config_set_id());
+  return *config_;
+}
+
+Task<ShardPeers::Presence> ShardPeers::look_up_shard(const messages::ShardRecord& shard) {
+  const Options& options = context_.options;
   messages::ListShardsRequest request;
   request.set_is_linearizable(true);
-  const Result<messages::ListShardsReply> reply = co_await config_->call_primary_idempotent(
-      messages::config_methods::list_shards, request,
-      context_.runtime.get_deadline_after(options.transaction_call_timeout));
+  const Result<messages::ListShardsReply> reply =
+      co_await get_config_client().call_primary_idempotent(
+          messages::config_methods::list_shards, request,
+          context_.runtime.get_deadline_after(options.transaction_call_timeout));
   if (!reply.ok() || !reply->refusal().empty() || shard.id() > reply->last_shard_id())
     co_return Presence::listed;
   const auto listed = std::ranges::find(reply->shards(), shard.id(), &messages::ShardRecord::id);

@@ -26,6 +26,7 @@ class ShardPeers {
 
   // The result lives as long as this object.
   replication::ReplicaSetClient& get_client(const messages::ShardRecord& shard);
+  replication::ReplicaSetClient& get_config_client();
   // For a shard that does not answer. Also updates its client's addresses.
   Task<Presence> look_up_shard(const messages::ShardRecord& shard);
 

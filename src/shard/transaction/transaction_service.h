@@ -22,6 +22,7 @@ class TransactionService {
     return has_records || history_.is_recording() ? apply_entry(mutations, time) : Status();
   }
 
+  TransactionContext& get_context() { return context_; }
   const LateCommits& get_late_commits() const { return late_commits_; }
 
   void start_primary_tasks();

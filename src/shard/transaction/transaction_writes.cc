@@ -4,12 +4,14 @@
 #include "messages/query_context.h"
 #include "messages/transaction_methods.h"
 #include "messages/write_error.h"
+#include "shard/global_index/entry_writer.h"
 #include "shard/index/index_entry.h"
 #include "shard/state/write_batch.h"
 #include "shard/transaction/snapshot_reader.h"
 #include "shard/transaction/statements.h"
 #include "shard/write/change_plan.h"
 #include "shard/write/compiled_statement.h"
+#include "shard/write/document_writer.h"
 
 namespace waybill::shard {
 namespace {
@@ -68,7 +70,8 @@ Result<PlannedWrite> plan_write(const WriteInput& input, PlanLimits limits) {
   limits.slice_documents = std::numeric_limits<std::size_t>::max();
   RETURN_IF_ERROR(plan_change(
       *input.schema, {write.key, write.old_document, write.effect.new_document},
-      {.put_kind = std::nullopt, .is_validated = input.is_validated}, limits, write.plan));
+      {.put_kind = std::nullopt, .is_validated = input.is_validated, .is_in_transaction = true},
+      limits, write.plan));
   return write;
 }
 
@@ -226,11 +229,14 @@ Task<Status> StatementWriter::apply_write(PlannedWrite& write) {
   CO_RETURN_IF_ERROR(co_await lock_unique_keys(write));
   CO_RETURN_IF_ERROR(reader_.check_current());
   log_validation_warning(context_.runtime, write.plan);
-  co_return context_.transactions.add_write(
-      get_transaction(),
-      {schema.make_document_key(write.key), write.old_document, new_document,
-       write.effect.is_replacement},
-      write.plan.mutations);
+  CO_RETURN_IF_ERROR(
+      context_.transactions.add_write(get_transaction(),
+                                      {schema.make_document_key(write.key), write.old_document,
+                                       new_document, write.effect.is_replacement},
+                                      write.plan.mutations));
+  if (write.plan.global_changes.empty()) co_return Status();
+  co_return co_await context_.document_writer.get_entry_writer().add_transaction_holders(
+      write.schema, write.key, new_document, write.plan.global_changes, request_.context());
 }
 
 Task<Result<bool>> StatementWriter::try_lock(const Schema& schema, std::string_view key) {

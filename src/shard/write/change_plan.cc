@@ -51,6 +51,11 @@ class ChangePlanner {
       RETURN_IF_ERROR(compare_keys(index));
       if (limits_.is_on_loop && exceeds_slice()) return false;
     }
+    for (const GlobalIndex& index : schema_.global_indexes) {
+      if (!may_change_keys(index)) continue;
+      if (limits_.is_on_loop && has_many_keys(index.get_local_form())) return false;
+      RETURN_IF_ERROR(compare_global_keys(index));
+    }
     for (IndexChange& changed : index_changes_) add_entries(changed);
     if (rules_.put_kind) add_document();
     return true;
@@ -141,6 +146,29 @@ class ChangePlanner {
         make_error(ErrorCode::exceeded_memory_limit,
                    "the document's index entries take at least {} bytes; the limit is {}",
                    entry_bytes_, max_entry_bytes_per_document));
+  }
+
+  bool may_change_keys(const GlobalIndex& index) const {
+    return (rules_.put_kind == MutationKind::put || rules_.is_in_transaction) &&
+           (!change_.old_document || !change_.new_document ||
+            index.may_differ(DocumentView(*change_.old_document),
+                             DocumentView(*change_.new_document)));
+  }
+
+  Status compare_global_keys(const GlobalIndex& index) {
+    Keys old_keys = index.get_stored_keys(change_.old_document.get());
+    Keys new_keys;
+    if (change_.new_document && rules_.is_checked) {
+      ASSIGN_OR_RETURN(new_keys, index.get_keys(DocumentView(*change_.new_document)));
+    } else {
+      new_keys = index.get_stored_keys(change_.new_document.get());
+    }
+    remove_common_keys(old_keys, new_keys);
+    for (std::string& key : old_keys)
+      plan_.global_changes.push_back({&index, std::move(key), false});
+    for (std::string& key : new_keys)
+      plan_.global_changes.push_back({&index, std::move(key), true});
+    return {};
   }
 
   std::string make_entry_key(const Index& index, std::string_view index_key) const {

@@ -48,6 +48,8 @@ struct ChangeRules {
   std::vector<std::uint64_t> index_ids;
   // The new document must satisfy the collection's validator. Only a client's statement sets it.
   bool is_validated = false;
+  // Fills ChangePlan::global_changes, as `put` does.
+  bool is_in_transaction = false;
 };
 
 struct ChangePlan {
@@ -60,6 +62,7 @@ struct ChangePlan {
   absl::InlinedVector<Mutation, 1> mutations;
   // The added keys that no other document may have.
   std::vector<UniqueKeys> unique_keys;
+  std::vector<GlobalKeyChange> global_changes;
   // Not empty if the document is invalid, and validationAction is "warn".
   std::string validation_warning;
 };

@@ -5,6 +5,7 @@
 #include "query/work_budget.h"
 #include "runtime/executor.h"
 #include "runtime/task_group.h"
+#include "shard/global_index/entry_writer.h"
 #include "shard/statistics/statistics.h"
 #include "shard/write/unique_check.h"
 
@@ -145,11 +146,23 @@ Status accept_write(WriteBatch& write_batch, const Collection& collection, const
   return {};
 }
 
-void count_write(Statistics& statistics, const WriteInput& input, const PreparedWrite& write) {
+// True if the write must first add its document to entries of global indexes.
+bool lacks_claim(const DocumentWriter::State& state, const Collection& collection,
+                 const WriteInput& input, const PreparedWrite& write) {
+  return !write.plan.global_changes.empty() &&
+         !state.entry_writer.is_claimed(collection, write.get_change(input).key,
+                                        write.plan.global_changes);
+}
+
+void record_write(DocumentWriter::State& state, const WriteInput& input,
+                  const PreparedWrite& write) {
   if (input.rules.put_kind != MutationKind::put || write.plan.mutations.empty()) return;
   const DocumentChange change = write.get_change(input);
-  statistics.record_size_change(input.schema->incarnation, change.key,
-                                get_size(change.new_document) - get_size(change.old_document));
+  if (!write.plan.global_changes.empty())
+    state.entry_writer.record_write(input.schema, change.key, write.plan.global_changes);
+  state.statistics.record_size_change(
+      input.schema->incarnation, change.key,
+      get_size(change.new_document) - get_size(change.old_document));
 }
 
 // Holds the lock of one document, and then the background work for one input.
@@ -174,7 +187,14 @@ class DeferredWrite final : public WriteBatch::Preparation {
   void begin_attempt(const Collection& collection, WriteInput input) {
     if (attempt_) WAYBILL_PROBE(context_.runtime, "shard_prepared_write_discarded");
     input.change.key = key_;
-    attempt_.emplace(collection, std::move(input));
+    attempt_.emplace(collection.owned, std::move(input));
+  }
+
+  // For a write that was evaluated on the loop, and lacks only its claim.
+  void adopt_attempt(const Collection& collection, WriteInput input, PreparedWrite write) {
+    input.change.key = key_;
+    attempt_.emplace(IntervalSet(), std::move(input)).write = std::move(write);
+    begin_claim(collection);
   }
 
   // Returns nullopt if the write needs another attempt.
@@ -182,10 +202,14 @@ class DeferredWrite final : public WriteBatch::Preparation {
                                                        const Collection& collection) {
     RETURN_IF_ERROR(Status(attempt_->status));
     PreparedWrite& write = attempt_->write;
+    if (lacks_claim(state_, collection, attempt_->input, write)) {
+      begin_claim(collection);
+      return write_batch.request_preparation();
+    }
     RETURN_IF_ERROR(accept_write(write_batch, collection, attempt_->input, write));
     ASSIGN_OR_RETURN(const bool is_current, attempt_->unique_check.check_latest_state());
     if (!is_current) return std::nullopt;
-    count_write(state_.statistics, attempt_->input, write);
+    record_write(state_, attempt_->input, write);
     if (attempt_->fragments) {
       attempt_->fragments->stage_mutations(write_batch, write.plan.mutations);
     } else {
@@ -196,6 +220,11 @@ class DeferredWrite final : public WriteBatch::Preparation {
   }
 
   Task<Status> run() override {
+    return attempt_ && attempt_->claim ? complete_claim() : evaluate_write();
+  }
+
+ private:
+  Task<Status> evaluate_write() {
     Runtime& runtime = context_.runtime;
     const MonotonicTime deadline = get_request_deadline(runtime);
     if (!attempt_) {
@@ -237,10 +266,9 @@ class DeferredWrite final : public WriteBatch::Preparation {
     co_return co_await complete_attempt(*attempt_);
   }
 
- private:
   struct Attempt {
-    Attempt(const Collection& collection, WriteInput write_input)
-        : input(std::move(write_input)), owned(collection.owned) {}
+    Attempt(IntervalSet owned_keys, WriteInput write_input)
+        : input(std::move(write_input)), owned(std::move(owned_keys)) {}
 
     WriteInput input;
     IntervalSet owned;
@@ -249,7 +277,26 @@ class DeferredWrite final : public WriteBatch::Preparation {
     PreparedWrite write;
     BackgroundUniqueCheck unique_check;
     std::optional<LoggedFragments> fragments;
+    // Once it is set, the write has been evaluated.
+    std::optional<EntryWriter::Claim> claim;
   };
+
+  void begin_claim(const Collection& collection) {
+    if (priority_time_ == HybridTime{}) priority_time_ = context_.runtime.generate_hybrid_time();
+    const PreparedWrite& write = attempt_->write;
+    attempt_->claim.emplace(state_.entry_writer, collection, write.get_change(attempt_->input).key,
+                            write.plan.global_changes, priority_time_);
+  }
+
+  Task<Status> complete_claim() {
+    // Other large writes need not wait for another shard.
+    size_lock_.reset();
+    Status status = co_await state_.entry_writer.complete_claim(
+        *attempt_->claim, attempt_->write.effect.new_document);
+    if (status.ok() || status.error().code != ErrorCode::duplicate_key) co_return status;
+    attempt_->status = std::move(status);
+    co_return Status();
+  }
 
   // One large write at a time bounds their memory and their share of the log.
   Task<Status> acquire_size_lock(MonotonicTime deadline, bool has_priority = false) {
@@ -290,6 +337,7 @@ class DeferredWrite final : public WriteBatch::Preparation {
   std::optional<KeyLocks::Ticket> document_lock_;
   std::optional<KeyLocks::Ticket> size_lock_;
   std::optional<storage::LoadBudget::Permit> result_permit_;
+  HybridTime priority_time_{};
   std::optional<Attempt> attempt_;
 };
 
@@ -297,7 +345,7 @@ Result<StatementResult> stage_prepared(DocumentWriter::State& state, WriteBatch&
                                        const Collection& collection, const WriteInput& input,
                                        PreparedWrite& write) {
   RETURN_IF_ERROR(accept_write(write_batch, collection, input, write));
-  count_write(state.statistics, input, write);
+  record_write(state, input, write);
   for (Mutation& mutation : write.plan.mutations) write_batch.stage_mutation(std::move(mutation));
   return std::move(write.effect.result);
 }
@@ -327,7 +375,18 @@ Result<StatementResult> stage_write(DocumentWriter::State& state, WriteBatch& wr
              !state.key_locks.is_locked(input.schema->make_document_key(key))) {
     PreparedWrite write;
     ASSIGN_OR_RETURN(const bool is_prepared, prepare_on_loop(context, input, write));
-    if (is_prepared) return stage_prepared(state, write_batch, collection, input, write);
+    if (is_prepared && !lacks_claim(state, collection, input, write))
+      return stage_prepared(state, write_batch, collection, input, write);
+    if (is_prepared) {
+      if (deferred == nullptr) {
+        // No other write has the document's lock, so this one gets it at once.
+        write_batch.set_preparation(
+            std::make_unique<DeferredWrite>(context, state, *input.schema, key));
+        deferred = static_cast<DeferredWrite*>(write_batch.get_preparation());
+      }
+      deferred->adopt_attempt(collection, std::move(input), std::move(write));
+      return write_batch.request_preparation();
+    }
   }
   if (deferred != nullptr) {
     deferred->begin_attempt(collection, std::move(input));

@@ -20,6 +20,7 @@
 
 namespace waybill::shard {
 
+class EntryWriter;
 class Statistics;
 
 // CompiledStatement::compile, in the background if the statement is large or slow.
@@ -32,6 +33,7 @@ class DocumentWriter {
   // What the writes in progress share.
   struct State {
     Statistics& statistics;
+    EntryWriter& entry_writer;
     KeyLocks key_locks;
     FragmentRegistry fragments;
     // Bounds the large documents that writes return, while they wait for their log entries and
@@ -39,8 +41,8 @@ class DocumentWriter {
     storage::LoadBudget result_budget;
   };
 
-  DocumentWriter(Runtime& runtime, Statistics& statistics)
-      : state_{statistics, KeyLocks(runtime), FragmentRegistry(runtime),
+  DocumentWriter(Runtime& runtime, Statistics& statistics, EntryWriter& entry_writer)
+      : state_{statistics, entry_writer, KeyLocks(runtime), FragmentRegistry(runtime),
                storage::LoadBudget(runtime, 16 * work_sizes::batch_bytes)},
         load_dictionaries_(runtime) {}
 
@@ -69,6 +71,7 @@ class DocumentWriter {
   }
 
   LoadDictionaries& get_load_dictionaries() { return load_dictionaries_; }
+  EntryWriter& get_entry_writer() { return state_.entry_writer; }
   FragmentRegistry& get_fragment_registry() { return state_.fragments; }
   // See FragmentRegistry::run_cleanup.
   Task<> run_cleanup(LogContext& context) { return state_.fragments.run_cleanup(context); }

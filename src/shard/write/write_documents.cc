@@ -1,5 +1,6 @@
 #include "messages/write_error.h"
 #include "shard/execution/request_gate.h"
+#include "shard/global_index/entry_writer.h"
 #include "shard/read/sole_document.h"
 #include "shard/statistics/statistics.h"
 #include "shard/write/document_writer.h"
@@ -49,6 +50,12 @@ Status check_hint(const Collection& collection, std::string_view hint) {
       {.hint = get_hint(hint),
        .unusable_index_ids = {building_ids.data(), building_ids.data() + building_ids.size()}}));
   return {};
+}
+
+bool has_global_index(const WriteContext& context, const messages::WriteRequest& request) {
+  const Collection* collection =
+      context.catalog.find_latest_collection(IncarnationId{request.header().incarnation()});
+  return collection != nullptr && !collection->schema->global_indexes.empty();
 }
 
 // Takes the bytes of a field of a reused request, whose capacity may be that of a larger value.
@@ -382,6 +389,9 @@ rpc::CallTask write_documents(WriteCall& call, WriteContext& context) {
   RequestGate::Permit permit;
   CO_RETURN_IF_ERROR(co_await context.request_gate.admit_request(call.get_request(), permit));
   CO_RETURN_IF_ERROR(validate_request(call.get_request()));
+  std::unique_ptr<std::deque<EntryWriter::Claim>> claims;
+  if (call.get_request().statements_size() > 1 && has_global_index(context, call.get_request()))
+    claims = co_await context.document_writer.get_entry_writer().claim_inserts(call.get_request());
   std::optional<WriteQueue::Turn> turn(std::in_place, context.write_queue, call);
   co_await *turn;
   // It ends before the commit, so the next write reuses its memory and that of its compiled

@@ -14,8 +14,10 @@ bool is_success(const CommandResult& result) {
   return result.is_ok && result.get_reply().get("writeErrors").is_missing();
 }
 
-TransactionClient::TransactionClient(Cluster& cluster, Recorder& recorder, RetryPolicy policy)
+TransactionClient::TransactionClient(Cluster& cluster, Recorder& recorder, RetryPolicy policy,
+                                     std::string database)
     : recorder_(recorder),
+      database_(std::move(database)),
       session_(cluster, recorder.allocate_session_id(), policy),
       router_count_(cluster.get_router_addresses().size()) {}
 
@@ -46,8 +48,7 @@ Task<CommandResult> TransactionClient::run_statement(std::string fields) {
   session_.select_router(router_index_);
   const std::string json =
       "{" + fields + format_session_fields(fields.starts_with("'getMore'")) + "}";
-  CommandResult result =
-      co_await session_.run_command(transaction_database, json, CommandKind::unrepeated);
+  CommandResult result = co_await session_.run_command(database_, json, CommandKind::unrepeated);
   const DocumentView reply = result.get_reply();
   if (const auto token = reply.get("recoveryToken"); token.is_document())
     recovery_token_ = document::to_json(token.as_document());

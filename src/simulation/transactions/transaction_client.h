@@ -12,7 +12,8 @@ inline const std::string transaction_database = "bank";
 // Runs transactions and snapshot sessions on one session, as a driver does.
 class TransactionClient {
  public:
-  TransactionClient(Cluster& cluster, Recorder& recorder, RetryPolicy policy = {});
+  TransactionClient(Cluster& cluster, Recorder& recorder, RetryPolicy policy = {},
+                    std::string database = transaction_database);
 
   // Each pins the following statements to a router.
   void start_transaction(std::size_t router_index);
@@ -39,6 +40,7 @@ class TransactionClient {
   std::string format_session_fields(bool is_get_more);
 
   Recorder& recorder_;
+  std::string database_;
   Session session_;
   std::size_t router_count_;
   std::size_t router_index_ = 0;

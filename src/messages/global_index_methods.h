@@ -1,0 +1,18 @@
+#pragma once
+
+#include "messages/global_index.pb.h"
+#include "rpc/method.h"
+
+namespace waybill::messages::global_index_methods {
+
+// Shard to shard.
+inline constexpr rpc::Method<WriteEntriesRequest, WriteEntriesReply> write_entries{550};
+inline constexpr rpc::Method<CheckHoldersRequest, CheckHoldersReply> check_holders{551};
+
+// Router to shard.
+inline constexpr rpc::Method<FindEntriesRequest, FindEntriesReply> find_entries{
+    552, WorkClass::point, rpc::Cancellation::at_any_time};
+inline constexpr rpc::Method<VerifyEntriesRequest, VerifyEntriesReply> verify_entries{
+    553, WorkClass::bulk, rpc::Cancellation::at_any_time};
+
+}  // namespace waybill::messages::global_index_methods
