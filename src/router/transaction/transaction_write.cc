@@ -319,8 +319,11 @@ Task<Result<Replies>> TransactionWriter::send_requests(Requests& requests) {
     dispatcher_.record_failure(std::move(status).error());
     co_return Replies();
   }
-  for (auto& [shard, request] : requests)
+  for (auto& [shard, request] : requests) {
     request.mutable_context()->set_transaction_id(transaction_.id);
+    for (const messages::Participant& participant : transaction_.participants)
+      request.add_participant_set_ids(participant.shard().set_id());
+  }
   if (transaction_.state != Transaction::State::active) co_return make_aborted_error(transaction_);
   std::vector<Task<Result<TransactionWriteReply>>> calls;
   for (const auto& [shard, request] : requests) {

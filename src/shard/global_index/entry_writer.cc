@@ -91,7 +91,8 @@ Task<Result<bool>> EntryWriter::attempt_additions(const Schema& schema,
     return error;
   };
   messages::WriteEntriesRequest write;
-  write.set_snapshot_time(to_underlying(options.snapshot_time));
+  if (options.transaction != nullptr)
+    write.set_snapshot_time(options.transaction->context().snapshot_time());
   for (const Addition* addition : additions) {
     messages::WriteEntriesRequest::Item& item = *write.add_items();
     item.set_key(index.make_entry_key(addition->index_key, addition->document_key));
@@ -129,7 +130,10 @@ Task<Result<bool>> EntryWriter::attempt_additions(const Schema& schema,
   check.mutable_header()->set_incarnation(to_underlying(schema.incarnation));
   check.set_index_id(index.get_id());
   check.set_priority_time(to_underlying(options.priority_time));
-  check.set_transaction_id(options.transaction_id);
+  if (options.transaction != nullptr) {
+    check.set_transaction_id(options.transaction->context().transaction_id());
+    *check.mutable_participant_set_ids() = options.transaction->participant_set_ids();
+  }
   Result<messages::CheckHoldersReply> checked =
       co_await owners_.check_holders(schema.name, std::move(check), deadline);
   // The collection is being dropped or renamed, which the write's next step finds out.
@@ -249,16 +253,13 @@ Task<std::unique_ptr<std::deque<EntryWriter::Claim>>> EntryWriter::claim_inserts
   co_return owned_claims;
 }
 
-Task<Status> EntryWriter::add_transaction_holders(SchemaPointer schema, std::string document_key,
-                                                  storage::Value document,
-                                                  std::span<const GlobalKeyChange> changes,
-                                                  const messages::SnapshotContext& snapshot) {
+Task<Status> EntryWriter::add_transaction_holders(
+    SchemaPointer schema, std::string document_key, storage::Value document,
+    std::span<const GlobalKeyChange> changes, const messages::TransactionWriteRequest& request) {
   std::vector<Addition> additions = list_additions(document_key, changes);
   if (additions.empty()) co_return Status();
   const HybridTime version = context_.runtime.generate_hybrid_time();
-  AdditionOptions options{.version = version,
-                          .transaction_id = snapshot.transaction_id(),
-                          .snapshot_time = HybridTime{snapshot.snapshot_time()}};
+  AdditionOptions options{.version = version, .transaction = &request};
   Status status = co_await add_holders(schema, additions, std::move(options),
                                        get_claim_deadline(context_.runtime));
   // Their checks are pending until the transaction has ended.

@@ -36,8 +36,8 @@ class EntryWriter {
     bool checks_holders = true;
     // See messages::CheckHoldersRequest.
     HybridTime priority_time{};
-    std::string transaction_id;
-    HybridTime snapshot_time{};
+    // Null outside transactions.
+    const messages::TransactionWriteRequest* transaction = nullptr;
   };
 
   // While it lives and is not revoked, no check releases its document from the entries of its keys.
@@ -89,7 +89,7 @@ class EntryWriter {
   Task<Status> add_transaction_holders(SchemaPointer schema, std::string document_key,
                                        storage::Value document,
                                        std::span<const GlobalKeyChange> changes,
-                                       const messages::SnapshotContext& snapshot);
+                                       const messages::TransactionWriteRequest& request);
   // Call it when the write is staged.
   void record_write(const SchemaPointer& schema, std::string_view document_key,
                     std::span<const GlobalKeyChange> changes);

@@ -38,10 +38,18 @@ State evaluate_locked_document(const GlobalIndex& index, const CheckHoldersReque
   return is_held ? stored_state : HolderCheckResult::PENDING;
 }
 
-// The transaction then has a write conflict, whatever the document has now.
-bool is_changed_since_snapshot(TransactionContext& context, const CheckHoldersRequest& request,
-                               std::string_view storage_key) {
+// True if the document has changed since the asking transaction's snapshot, or if this shard has
+// lost that transaction's writes, which may have released the key.
+bool has_write_conflict(TransactionContext& context, const CheckHoldersRequest& request,
+                        std::string_view storage_key) {
   const auto id = messages::TransactionId::parse(request.transaction_id());
+  const TransactionPointer transaction =
+      context.transactions.find_transaction(request.transaction_id());
+  if ((!transaction || !transaction->is_active()) &&
+      std::ranges::count(request.participant_set_ids(), context.replica.get_replica_set().id()) >
+          0) {
+    return true;
+  }
   context.history.keep_recording();
   return !id || !context.history.check_horizon(id->snapshot_time).ok() ||
          context.history.is_changed_after(id->snapshot_time, storage_key) ||
@@ -56,8 +64,7 @@ Result<State> check_holder(GlobalIndexContext& context, WriteBatch& write_batch,
   const std::string storage_key = schema.make_document_key(item.key());
   ASSIGN_OR_RETURN(const storage::Value document, write_batch.read(storage_key));
   State state = evaluate_document(*index, item, document);
-  if (!request.transaction_id().empty() &&
-      is_changed_since_snapshot(context.shard, request, storage_key))
+  if (!request.transaction_id().empty() && has_write_conflict(context.shard, request, storage_key))
     return HolderCheckResult::PENDING;
   LockTable& locks = context.shard.catalog.get_locks();
   // Every holder is a Transaction.

@@ -236,7 +236,7 @@ Task<Status> StatementWriter::apply_write(PlannedWrite& write) {
                                       write.plan.mutations));
   if (write.plan.global_changes.empty()) co_return Status();
   co_return co_await context_.document_writer.get_entry_writer().add_transaction_holders(
-      write.schema, write.key, new_document, write.plan.global_changes, request_.context());
+      write.schema, write.key, new_document, write.plan.global_changes, request_);
 }
 
 Task<Result<bool>> StatementWriter::try_lock(const Schema& schema, std::string_view key) {
