@@ -60,6 +60,12 @@ groups:
         annotations:
           summary: 'A transaction locks documents on {{ $labels.instance }} until `resolveTransaction` ends it.'
 
+      - alert: WaybillUniqueKeyDuplicated
+        expr: waybill_global_index_duplicates > (waybill_global_index_duplicates offset 1d or 0 * waybill_global_index_duplicates)
+        labels: { severity: warning }
+        annotations:
+          summary: 'After a loss, {{ $labels.instance }} has documents that repeat a unique key; `verifyGlobalIndex` lists them.'
+
       - alert: WaybillShardStalled
         expr: max by (job, shard, kind) (waybill_shard_stalled) == 1
         for: 1m

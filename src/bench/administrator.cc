@@ -74,7 +74,20 @@ Task<Status> Administrator::create_collection() {
   CO_RETURN_IF_ERROR(co_await shard_collection());
   CO_RETURN_IF_ERROR(co_await mark_collection(session_, options_));
   if (!options_.skips_spread) CO_RETURN_IF_ERROR(co_await spread_ranges());
+  if (!options_.reference_index.empty()) CO_RETURN_IF_ERROR(co_await create_reference_index());
   co_return co_await split_into(options_.range_count);
+}
+
+Task<Status> Administrator::create_reference_index() {
+  Builder& command = session_.begin_command().append_string("createIndexes", options_.collection);
+  command.begin_array("indexes").begin_document("").append_string("name", "reference");
+  command.begin_document("key").append_int32("reference", 1).end_nested();
+  if (options_.reference_index != "local") command.append_boolean("global", true);
+  if (options_.reference_index == "unique") command.append_boolean("unique", true);
+  command.end_nested().end_nested();
+  CO_RETURN_IF_ERROR(
+      co_await session_.run_command(Session::Kind::administration, options_.database));
+  co_return Status();
 }
 
 Task<Status> Administrator::shard_collection() {

@@ -50,6 +50,7 @@ class Administrator {
   Task<Status> run_simple_command(std::string_view name);
   Task<Status> run_collection_command(std::string_view name);
   Task<Status> shard_collection();
+  Task<Status> create_reference_index();
   // Splits at the boundaries that `part_count` equal parts have when rounded to whole ranges.
   Task<Status> split_into(std::size_t part_count);
   std::string make_boundary(std::size_t range_index) const;

@@ -48,6 +48,8 @@ void add_data_options(OptionGroup group, Options& options) {
   group.add_flag("--hashed", options.has_hashed_key, "Shard by the hash of the key");
   group.add_flag("--increasing", options.has_increasing_keys,
                  "Give new shipments increasing keys instead of scattered ones");
+  group.add_option("--reference-index", options.reference_index,
+                   "Give shipments a reference with a local, global or unique (global) index");
   group.add_number("--expiry-rate", options.expiry_rate, 0, 1e8,
                    "Shipments per second that expire, oldest first, by their field expires_at");
   group.add_option("--expiry-start-unix-ms", options.expiry_start_unix_ms,

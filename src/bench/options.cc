@@ -12,6 +12,7 @@ namespace waybill::bench {
 
 Result<Mix> parse_mix(std::string_view text) {
   if (text == "main") text = "read=80,update=16,insert=4";
+  if (text == "references") text = "read=72,reference_read=8,update=16,insert=4";
   if (text == "depot") {
     text =
         "read=55,projected_read=12,unknown_read=4,multi_read=2,follower_read=6.9,range_scan=0.1,"
@@ -25,9 +26,10 @@ Result<Mix> parse_mix(std::string_view text) {
     double weight = 0;
     if (name == operation_names.end() || !absl::SimpleAtod(parts.second, &weight) ||
         !std::isfinite(weight) || weight < 0) {
-      return make_error(ErrorCode::bad_value,
-                        "--mix entry '{}' is not main, depot or OPERATION=WEIGHT; operations: {}",
-                        entry, fmt::join(operation_names, ", "));
+      return make_error(
+          ErrorCode::bad_value,
+          "--mix entry '{}' is not main, depot, references or OPERATION=WEIGHT; operations: {}",
+          entry, fmt::join(operation_names, ", "));
     }
     mix[name - operation_names.begin()] = weight;
   }
@@ -62,6 +64,13 @@ Status validate_options(const Options& options) {
     return make_error(ErrorCode::bad_value,
                       "--expiry-rate and --expiry-start-unix-ms require each other");
   }
+  const std::string& index = options.reference_index;
+  if (!index.empty() && index != "local" && index != "global" && index != "unique")
+    return make_error(ErrorCode::bad_value, "--reference-index '{}' is not local, global or unique",
+                      index);
+  const Result<Mix> mix = parse_mix(options.mix);
+  if (index.empty() && mix.ok() && (*mix)[static_cast<std::size_t>(Operation::reference_read)] > 0)
+    return make_error(ErrorCode::bad_value, "reference_read requires --reference-index");
   if (options.range_count == 0 && options.move_interval_ms > 0) {
     return make_error(ErrorCode::bad_value, "--move-interval-ms requires --ranges above 0");
   }

@@ -15,6 +15,7 @@ enum class Operation : std::uint8_t {
   read,
   projected_read,
   unknown_read,
+  reference_read,
   multi_read,
   follower_read,
   range_scan,
@@ -27,11 +28,12 @@ enum class Operation : std::uint8_t {
   delete_batch,
 };
 
-inline constexpr std::size_t operation_count = 13;
+inline constexpr std::size_t operation_count = 14;
 inline constexpr std::array<std::string_view, operation_count> operation_names = {
-    "read",         "projected_read", "unknown_read", "multi_read", "follower_read",
-    "range_scan",   "ping",           "update",       "insert",     "find_and_modify",
-    "update_batch", "insert_batch",   "delete_batch"};
+    "read",         "projected_read", "unknown_read",    "reference_read",
+    "multi_read",   "follower_read",  "range_scan",      "ping",
+    "update",       "insert",         "find_and_modify", "update_batch",
+    "insert_batch", "delete_batch"};
 
 constexpr bool is_write(Operation operation) { return operation >= Operation::update; }
 
@@ -57,6 +59,9 @@ struct Options {
   bool has_increasing_keys = false;
   std::int64_t expiry_start_unix_ms = 0;
   double expiry_rate = 0;
+  // "local", "global" or "unique". Unless it is empty, shipments have a reference with such an
+  // index.
+  std::string reference_index;
   std::size_t range_count = 48;
   bool skips_spread = false;
   bool is_setup_only = false;

@@ -35,6 +35,9 @@ Task<Status> ShipmentClient::run_operation(Operation& operation) {
     case Operation::unknown_read:
       choose_targets(1, false);
       return find_unknown_key();
+    case Operation::reference_read:
+      choose_targets(1, false);
+      return find_targets(ReadMode::reference);
     case Operation::multi_read:
       choose_targets(1 + random_() % options_.batch_size, false);
       return find_targets(ReadMode::primary);

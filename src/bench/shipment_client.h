@@ -35,7 +35,15 @@ class ShipmentClient {
   Session& get_session() { return session_; }
 
  private:
-  enum class ReadMode : std::uint8_t { primary, projection, follower, scan, import, verification };
+  enum class ReadMode : std::uint8_t {
+    primary,
+    reference,
+    projection,
+    follower,
+    scan,
+    import,
+    verification
+  };
 
   struct Target : Expectation {
     std::int32_t scan_sequence = 0;

@@ -61,7 +61,11 @@ void ShipmentClient::check_found_document(DocumentView document, ReadMode mode) 
 
 Task<Status> ShipmentClient::find_targets(ReadMode mode) {
   Builder& command = session_.begin_command().append_string("find", options_.collection);
-  if (targets_.size() == 1) {
+  if (mode == ReadMode::reference) {
+    command.begin_document("filter")
+        .append_string("reference", ShipmentCodec::get_reference(get_number(targets_.front())))
+        .end_nested();
+  } else if (targets_.size() == 1) {
     append_key_filter(command, "filter", targets_.front());
     command.append_int32("limit", 1).append_boolean("singleBatch", true);
   } else {

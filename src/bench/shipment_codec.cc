@@ -168,6 +168,7 @@ void ShipmentCodec::append_shipment(std::string& buffer, std::uint64_t number,
   if (options_.shard_key != "_id") {
     builder.append_string(options_.shard_key, get_key(number).get_text());
   }
+  if (!options_.reference_index.empty()) builder.append_string("reference", get_reference(number));
   if (options_.document_bytes >= min_detailed_bytes) append_details(builder, number);
   if (options_.expiry_rate > 0)
     builder.append_date("expires_at", options_.get_expiry_unix_ms(number));

@@ -41,6 +41,7 @@ class ShipmentCodec {
   static std::optional<std::uint64_t> parse_key(document::ValueView key);
   Key get_key(std::uint64_t number) const { return format_key(get_position(number)); }
 
+  static std::string get_reference(std::uint64_t number) { return "PO-" + std::to_string(number); }
   std::int64_t get_scan_token(std::uint64_t number, std::int32_t sequence) const;
   ScanState make_initial_state() const;
 

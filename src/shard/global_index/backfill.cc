@@ -55,6 +55,15 @@ Task<Result<storage::Value>> reread_document(storage::Store& store, const Schema
   co_return std::ranges::binary_search(keys, addition.index_key) ? document : nullptr;
 }
 
+void report_duplicate(Runtime& runtime, const Error& error) {
+  WAYBILL_LOG(runtime, error, "global_index_duplicate", "{}", error.message);
+  runtime.get_metrics()
+      .get_gauge(
+          "waybill_global_index_duplicates",
+          "Duplicates of unique keys that this process has met in rebuilds of global indexes.")
+      .add_value(1);
+}
+
 struct Findings {
   std::vector<Addition> missing;
   std::vector<Addition> duplicates;
@@ -132,7 +141,7 @@ Task<Status> backfill_batch(LogContext& context, EntryWriter& entry_writer, Docu
     // It needs no claim: a check releases a document only while it lacks the key, and the write
     // that brings the key back adds the holder itself.
     EntryWriter::AdditionOptions options{.version = runtime.generate_hybrid_time(),
-                                         .enforces_uniqueness = is_checked};
+                                         .is_backfill = true};
     const Status status =
         co_await entry_writer.add_holders(batch->schema, batch->additions, std::move(options),
                                           runtime.get_deadline_after(batch_timeout));
@@ -146,8 +155,11 @@ Task<Status> backfill_batch(LogContext& context, EntryWriter& entry_writer, Docu
       if (addition.state == Addition::State::duplicate &&
           context.catalog.get_locks().find_holder(
               schema.make_document_key(addition.document_key)) == nullptr) {
-        co_return addition.index->get_local_form().describe_duplicate(
+        Error error = addition.index->get_local_form().describe_duplicate(
             schema.name, addition.index_key, DocumentView(*document));
+        if (is_checked) co_return error;
+        report_duplicate(runtime, error);
+        addition.accepts_duplicate = true;
       }
       addition.state = Addition::State::pending;
       batch->additions.push_back(std::move(addition));

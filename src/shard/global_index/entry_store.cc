@@ -148,7 +148,8 @@ Task<Result<messages::WriteEntriesReply>> write_entries(
     GlobalIndexContext& context, const messages::WriteEntriesRequest& request) {
   // A lost range gets the entries of its rebuild, but cannot tell that a key is unique.
   KeyAccess access{.is_write = true,
-                   .ignores_loss = std::ranges::none_of(request.items(), &Item::is_exclusive)};
+                   .ignores_loss = request.is_backfill() ||
+                                   std::ranges::none_of(request.items(), &Item::is_exclusive)};
   for (const Item& item : request.items()) access.keys.push_back(item.key());
   messages::WriteEntriesReply reply;
   const ItemStager stage = [&](WriteBatch& write_batch, const Collection& collection,

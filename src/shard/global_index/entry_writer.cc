@@ -91,6 +91,7 @@ Task<Result<bool>> EntryWriter::attempt_additions(const Schema& schema,
     return error;
   };
   messages::WriteEntriesRequest write;
+  write.set_is_backfill(options.is_backfill);
   if (options.transaction != nullptr)
     write.set_snapshot_time(options.transaction->context().snapshot_time());
   for (const Addition* addition : additions) {
@@ -99,10 +100,16 @@ Task<Result<bool>> EntryWriter::attempt_additions(const Schema& schema,
     item.mutable_checks()->Add(addition->checks.begin(), addition->checks.end());
     item.mutable_holder()->set_document_key(addition->document_key);
     item.mutable_holder()->set_version(to_underlying(options.version));
-    item.set_is_exclusive(index.is_unique() && options.enforces_uniqueness);
+    item.set_is_exclusive(index.is_unique() && !addition->accepts_duplicate);
   }
   Result<messages::WriteEntriesReply> written =
       co_await owners_.write_entries(index.get_entry_collection_name(), std::move(write), deadline);
+  if (!written.ok() && written.error().code == ErrorCode::range_lost) {
+    co_return name_index(
+        {.code = ErrorCode::unavailable,
+         .message = "its rebuild, which begins once the collection has no lost ranges",
+         .detail = "global index"});
+  }
   if (!written.ok() && written.error().code != ErrorCode::namespace_not_found)
     co_return name_index(std::move(written).error());
 

@@ -25,13 +25,14 @@ class EntryWriter {
     std::string document_key;
     std::string index_key;
     State state = State::pending;
+    bool accepts_duplicate = false;
     std::vector<messages::HolderCheckResult> checks;
   };
 
   struct AdditionOptions {
     // See messages::EntryHolder.
     HybridTime version{};
-    bool enforces_uniqueness = true;
+    bool is_backfill = false;
     // Otherwise an addition that meets another holder stays pending.
     bool checks_holders = true;
     // See messages::CheckHoldersRequest.

@@ -41,7 +41,8 @@ State evaluate_locked_document(const GlobalIndex& index, const CheckHoldersReque
 // True if the document has changed since the asking transaction's snapshot, or if this shard has
 // lost that transaction's writes, which may have released the key.
 bool has_write_conflict(TransactionContext& context, const CheckHoldersRequest& request,
-                        std::string_view storage_key) {
+                        const Schema& schema, const std::string& key) {
+  const std::string storage_key = schema.make_document_key(key);
   const auto id = messages::TransactionId::parse(request.transaction_id());
   const TransactionPointer transaction =
       context.transactions.find_transaction(request.transaction_id());
@@ -50,8 +51,12 @@ bool has_write_conflict(TransactionContext& context, const CheckHoldersRequest& 
           0) {
     return true;
   }
+  if (!id) return true;
+  messages::SnapshotContext snapshot;
+  snapshot.set_snapshot_time(to_underlying(id->snapshot_time));
+  const std::array<KeyInterval, 1> keys{{{key, get_next_key(key)}}};
   context.history.keep_recording();
-  return !id || !context.history.check_horizon(id->snapshot_time).ok() ||
+  return !context.history.check_readable(snapshot, schema, keys).ok() ||
          context.history.is_changed_after(id->snapshot_time, storage_key) ||
          context.overlay.find_value(storage_key).has_value();
 }
@@ -64,7 +69,8 @@ Result<State> check_holder(GlobalIndexContext& context, WriteBatch& write_batch,
   const std::string storage_key = schema.make_document_key(item.key());
   ASSIGN_OR_RETURN(const storage::Value document, write_batch.read(storage_key));
   State state = evaluate_document(*index, item, document);
-  if (!request.transaction_id().empty() && has_write_conflict(context.shard, request, storage_key))
+  if (!request.transaction_id().empty() &&
+      has_write_conflict(context.shard, request, schema, item.key()))
     return HolderCheckResult::PENDING;
   LockTable& locks = context.shard.catalog.get_locks();
   // Every holder is a Transaction.

@@ -43,8 +43,6 @@ class VersionHistory {
   // require its success, with no suspension since.
   Status check_readable(const messages::SnapshotContext& snapshot, const Schema& schema,
                         std::span<const KeyInterval> intervals) const;
-  // Fails unless every change after `time` is recorded.
-  Status check_horizon(HybridTime time) const;
   // Fails if `name` may have had a collection at `time`, although it has none now.
   Status check_absent_name(HybridTime time, std::string_view name) const;
 
@@ -109,6 +107,7 @@ class VersionHistory {
   // Of the first entry after `time`.
   VersionNumber find_first_number(HybridTime time) const;
   const Version* find_first_version(HybridTime time, std::string_view storage_key) const;
+  Status check_horizon(HybridTime time) const;
   void add_version(Version version);
   void record_document(std::span<const Mutation> index_entries, const Mutation& mutation,
                        const Version& common);

@@ -32,7 +32,8 @@ WriteQueue::WriteQueue(Runtime& runtime, LogContext& context)
       turns_ended_(runtime),
       tasks_(runtime, WorkClass::point) {}
 
-// A write that is refused, or that waits for the disk, must learn so while its batch is far.
+// A write that is refused, or that waits for the disk or another shard, must learn so while its
+// batch is far.
 bool WriteQueue::should_queue(const WriteCall& call) {
   const messages::WriteRequest& request = call.get_request();
   if (is_draining_ || queued_count_ >= max_queued_count || request.statements_size() != 1 ||
@@ -52,8 +53,10 @@ bool WriteQueue::should_queue(const WriteCall& call) {
   return collection != nullptr && !statement.key().empty() &&
          collection->record.shard_version() == request.header().shard_version() &&
          context_.catalog.find_fence(incarnation, /*is_write=*/true) == nullptr &&
-         (statement.kind() == messages::STATEMENT_KIND_INSERT ||
-          context_.store.has_cache_entry(collection->schema->make_lookup_key(statement.key())));
+         (statement.kind() == messages::STATEMENT_KIND_INSERT
+              ? collection->schema->global_indexes.empty()
+              : context_.store.has_cache_entry(
+                    collection->schema->make_lookup_key(statement.key())));
 }
 
 void WriteQueue::add_turn(Turn& turn, std::coroutine_handle<> handle) {
