@@ -6,7 +6,6 @@ import {
   FigureTable,
   clusterFlags,
   getReport,
-  readCpuMs,
   startLoad,
   startMeasuredCluster,
 } from './measurement.js';
@@ -30,15 +29,30 @@ try {
   for (let round = 0; round < Number(flags.rounds); round++) {
     for (const index of flags.indexes.split(',')) {
       const common = index === 'none' ? {} : { 'reference-index': index };
-      await getReport(startLoad(cluster, flags, { ...common, mix: 'read=1', warmup: 0, duration: 1 }));
+      await getReport(
+        startLoad(cluster, flags, { ...common, mix: 'read=1', warmup: 0, duration: 1 }),
+      );
       /** @type {Record<string, number>} */
       const figures = {};
       // The inserts come last, so that the other runs need not import them.
       for (const operation of ['read', 'reference_read', 'update', 'insert']) {
         if (operation === 'reference_read' && index === 'none') continue;
-        const run = { ...common, mix: `${operation}=1`, rate: flags.rate, duration: flags.duration };
-        const report = await getReport(startLoad(cluster, flags, { ...run, 'skip-load': true, warmup: 1, pids: pids.join(',') }));
-        figures[`${operation}, µs`] = report.server_cpu;
+        const run = {
+          ...common,
+          mix: `${operation}=1`,
+          rate: flags.rate,
+          duration: flags.duration,
+        };
+        const report = await getReport(
+          startLoad(cluster, flags, {
+            ...run,
+            'skip-load': true,
+            warmup: 1,
+            'server-pids': pids,
+            'skip-verification': true,
+          }),
+        );
+        figures[`${operation}, µs`] = report.server_cpu_us_per_operation;
       }
       table.addFigures(index, figures);
     }

@@ -22,6 +22,12 @@ const getStalePeer = () => otherClient.db('depot').collection(parcels.collection
 const verifyIndex = (index) =>
   client.db('depot').command({ verifyGlobalIndex: parcels.collectionName, index });
 
+// The driver's createIndex drops the options that it does not know.
+function createGlobalIndex(key, options = {}, createIndexes = parcels.collectionName) {
+  const indexes = [{ key, name: 'refused', global: true, ...options }];
+  return client.db('depot').command({ createIndexes, indexes });
+}
+
 async function findIndexName(cursor) {
   const { queryPlanner } = await cursor.explain('queryPlanner');
   return queryPlanner.winningPlan.inputStage?.indexName;
@@ -49,16 +55,14 @@ beforeEach(async () => {
   const namespace = `depot.parcels${++collectionCount}`;
   parcels = await createShardedCollection(client, namespace, { _id: 1 }, middles);
   await parcels.insertMany(Array.from({ length: documentCount }, (_, _id) => makeParcel(_id)));
-  await parcels.createIndexes([
-    { key: { code: 1 }, name: 'code', unique: true, global: true },
-    { key: { phones: 1, rank: -1 }, name: 'phones', global: true },
-  ]);
+  await createGlobalIndex({ code: 1 }, { name: 'code', unique: true });
+  await createGlobalIndex({ phones: 1, rank: -1 }, { name: 'phones' });
 });
 
 test('queries have the results of a scan', async () => {
   const partialFilterExpression = { rank: { $gte: 100 } };
   await parcels.updateMany({ _id: { $lt: 50 } }, { $set: { tag: 'early' } });
-  await parcels.createIndex({ tag: 1 }, { name: 'tag', global: true, partialFilterExpression });
+  await createGlobalIndex({ tag: 1 }, { name: 'tag', partialFilterExpression });
   const queries = [
     ['code', { code: 'C7' }],
     ['code', { code: 'none' }],
@@ -81,7 +85,10 @@ test('queries have the results of a scan', async () => {
     );
   }
   assert.equal(await parcels.countDocuments({ phones: 4 }), documentCount / 5);
-  assert.equal((await parcels.updateMany({ phones: 4 }, { $set: { phones: 9 } })).modifiedCount, 60);
+  assert.equal(
+    (await parcels.updateMany({ phones: 4 }, { $set: { phones: 9 } })).modifiedCount,
+    60,
+  );
   assert.equal((await parcels.findOneAndDelete({ phones: 9 }, { sort: { _id: -1 } }))._id, 299);
   assert.equal((await parcels.deleteMany({ phones: 9 })).deletedCount, 59);
 });
@@ -108,14 +115,10 @@ test('one of concurrent inserts gets a unique value, and a transaction can hand 
 });
 
 test('bad indexes and documents are refused', async () => {
-  const global = true;
-  await assert.rejects(parcels.createIndex({ rank: 1 }, { global, hidden: true }), /be hidden/);
-  await assert.rejects(parcels.createIndex({ a: 'hashed' }, { global }), /hashed field/);
-  await assert.rejects(parcels.createIndex({ phones: 1 }, { global, unique: true }), {
-    code: duplicateKey,
-  });
-  const unsharded = client.db('depot').collection('unsharded');
-  await assert.rejects(unsharded.createIndex({ a: 1 }, { global }), /needs a sharded collection/);
+  await assert.rejects(createGlobalIndex({ rank: 1 }, { hidden: true }), /be hidden/);
+  await assert.rejects(createGlobalIndex({ a: 'hashed' }), /hashed field/);
+  await assert.rejects(createGlobalIndex({ phones: 1 }, { unique: true }), { code: duplicateKey });
+  await assert.rejects(createGlobalIndex({ a: 1 }, {}, 'unsharded'), /needs a sharded collection/);
   await assert.rejects(parcels.insertOne({ phones: 1, rank: [1] }), /only in its first field/);
 });
 
@@ -131,12 +134,16 @@ test('a stale router is right after a drop of the index, and after a rename', as
   assert.deepEqual(await listIds(stale.find({ code: 'newer' })), [501]);
   await assert.rejects(renamed.insertOne({ code: 'C7' }), { code: duplicateKey });
   await renamed.drop();
-  await waitUntil('no entry collection is left', async () => !(await listEntryCollections()).length);
+  await waitUntil(
+    'no entry collection is left',
+    async () => !(await listEntryCollections()).length,
+  );
 });
 
 test('the entries of expired documents are removed', async () => {
   const { entryCollection } = await verifyIndex('code');
-  const countEntries = async () => (await client.db('admin').command({ dataSize: entryCollection })).numObjects;
+  const countEntries = async () =>
+    (await client.db('admin').command({ dataSize: entryCollection })).numObjects;
   assert.equal(await countEntries(), documentCount);
   assert.equal((await listRanges(client, entryCollection)).length, 6);
   await parcels.updateMany({ phones: 0 }, { $set: { expiresAt: new Date(0) } });
@@ -146,7 +153,8 @@ test('the entries of expired documents are removed', async () => {
 
 test('a restored shard gets its entries back, and its duplicates are reported', async () => {
   const backup = path.join(cluster.directory, 'backup');
-  const runTool = (...flags) => runProcess([waybillBinary, ...flags, '--directory', cluster.directory]);
+  const runTool = (...flags) =>
+    runProcess([waybillBinary, ...flags, '--directory', cluster.directory]);
   await runTool('backup', '--output', backup);
   const [, { shard }] = await listRanges(client, parcels.namespace);
   await parcels.updateMany({ _id: { $in: [150, 151] } }, [{ $set: { code: '$_id' } }]);
@@ -165,7 +173,9 @@ test('a restored shard gets its entries back, and its duplicates are reported', 
   await waitUntil('the index is rebuilt', async () => (await verifyIndex('code')).complete);
   const { missingCount, duplicateIds } = await verifyIndex('code');
   assert.deepEqual([missingCount, duplicateIds.sort()], [0, [1, 150]]);
-  assert.ok((await cluster.sumMetric(await cluster.getNodes(), 'waybill_global_index_duplicates')) > 0);
+  assert.ok(
+    (await cluster.sumMetric(await cluster.getNodes(), 'waybill_global_index_duplicates')) > 0,
+  );
   assert.equal(await findIndexName(parcels.find({ code: 'C151' })), 'code');
   await assert.rejects(parcels.insertOne({ code: 'C151' }), { code: duplicateKey });
 });
