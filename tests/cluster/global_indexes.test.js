@@ -43,7 +43,10 @@ function listEntryCollections() {
 }
 
 before(async () => {
-  cluster = await startCluster({ shards: 3, settings: { cache_bytes: '64MiB' } });
+  cluster = await startCluster({
+    shards: 3,
+    settings: { cache_bytes: '64MiB', ttl_interval_ms: 200 },
+  });
   client = await cluster.connect({ router: 0 });
   otherClient = await cluster.connect({ router: 1 });
 });
@@ -154,7 +157,7 @@ test('the entries of expired documents are removed', async () => {
 test('a restored shard gets its entries back, and its duplicates are reported', async () => {
   const backup = path.join(cluster.directory, 'backup');
   const runTool = (...flags) =>
-    runProcess([waybillBinary, ...flags, '--directory', cluster.directory]);
+    runProcess(waybillBinary, [...flags, '--directory', cluster.directory]);
   await runTool('backup', '--output', backup);
   const [, { shard }] = await listRanges(client, parcels.namespace);
   await parcels.updateMany({ _id: { $in: [150, 151] } }, [{ $set: { code: '$_id' } }]);
