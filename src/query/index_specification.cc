@@ -183,7 +183,9 @@ bool is_id_index(const IndexSpecification& index) {
          index.fields.front().has_values();
 }
 
-Status check_global_index(const IndexSpecification& index) {
+Status check_global_index(const IndexSpecification& index, DocumentView key) {
+  bool has_named_kind = false;
+  for (const Field& field : key) has_named_kind |= !field.value.is_number();
   const auto has_position = [](const IndexField& field) {
     return has_numeric_component(field.path);
   };
@@ -192,7 +194,7 @@ Status check_global_index(const IndexSpecification& index) {
       {index.expire_after_seconds.has_value(), "have expireAfterSeconds"},
       {!index.get_collation().is_simple(),
        "have a collation; pass {locale: 'simple'} if the collection has one"},
-      {std::ranges::any_of(index.fields, &IndexField::is_hashed), "have a hashed field"},
+      {has_named_kind, "have a hashed field, or any other that is not 1 or -1"},
       {std::ranges::any_of(index.fields, has_position), "have a number in a field's path"},
   }};
   for (const auto& [is_used, text] : features) {
@@ -202,7 +204,8 @@ Status check_global_index(const IndexSpecification& index) {
 }
 
 Status check_option_combination(const IndexSpecification& index, DocumentView specification) {
-  if (index.is_global) RETURN_IF_ERROR(check_global_index(index));
+  if (index.is_global)
+    RETURN_IF_ERROR(check_global_index(index, specification.get("key").as_document()));
   if (index.is_sparse && !index.partial_filter.empty()) {
     return refuse_index("cannot mix \"partialFilterExpression\" and \"sparse\" options");
   }

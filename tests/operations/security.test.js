@@ -24,7 +24,7 @@ const sessionCommands = [
   ...['commitTransaction', 'abortTransaction'],
 ];
 const listCommands = ['listCollections', 'listIndexes', 'collStats', 'dbStats'];
-const readCommands = ['find', 'aggregate', 'count', 'distinct', 'explain'];
+const readCommands = ['find', 'aggregate', 'count', 'distinct', 'explain', 'verifyGlobalIndex'];
 const writeCommands = ['insert', 'update', 'delete', 'findAndModify'];
 const defineCommands = ['create', 'drop', 'createIndexes', 'dropIndexes', 'collMod'];
 const userCommands = [

@@ -30,6 +30,13 @@ bool is_allowed_by_hint(std::string_view hint, const query::IndexSpecification& 
   return position.ok() && position->has_value();
 }
 
+// Only a shard's own index evaluates these operators. A false positive costs only time.
+bool may_need_local_index(std::string_view filter) {
+  constexpr auto names = std::to_array<std::string_view>({"$text", "$near", "$geoNear"});
+  return std::ranges::any_of(
+      names, [&](auto name) { return filter.find(name) != std::string_view::npos; });
+}
+
 std::optional<Choice> choose_index(const std::vector<GlobalIndexCache::Index>& indexes,
                                    const std::string& filter, const std::string& hint,
                                    const std::string& sort) {
@@ -194,7 +201,8 @@ Task<Result<std::optional<Candidates>>> find_candidates(Context& context, Collec
                                                         LookupQuery query) {
   Services& services = context.services;
   const GlobalIndexCache::IndexList indexes = services.global_indexes->find_indexes(*view.table);
-  if (!indexes || !query.collation.is_simple() || query.filter.size() > max_inline_bytes ||
+  if (!indexes || may_need_local_index(query.filter) || !query.collation.is_simple() ||
+      query.filter.size() > max_inline_bytes ||
       (query.hint.empty() &&
        query::select_point_key(DocumentView(query.filter), *view.pattern, false))) {
     co_return std::nullopt;

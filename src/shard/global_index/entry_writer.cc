@@ -53,7 +53,7 @@ Error make_conflict_error(const Schema& schema) {
 
 MonotonicTime get_claim_deadline(Runtime& runtime) {
   const MonotonicTime now = runtime.get_monotonic_time();
-  return now + std::min<Duration>(claim_timeout, (get_request_deadline(runtime) - now) * 3 / 4);
+  return now + std::min<Duration>(claim_timeout, (get_request_deadline(runtime) - now) / 4 * 3);
 }
 
 }  // namespace
