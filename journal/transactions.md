@@ -119,6 +119,16 @@ and the data was in tmpfs. MongoDB was saturated and barely warm, so these are o
 | MongoDB 7.0.34, 1 | 31 to 34 | 29 to 31 | 62 to 67 |
 | MongoDB 7.0.34, 64 | 161 to 171 | 401 to 432 | 23 to 24 |
 
+On an idle host, with `--documents 50000 --duration 5 --rounds 3`:
+
+| System, clients | Commits/s | p50, ms | p99, ms | Server CPU per commit, ms |
+|---|---|---|---|---|
+| Waybill, 1 | 206 | 4.75 | 7.5 | 4.9 |
+| Waybill, 64 | 1,110 | 57.8 | 104 | 2.0 |
+| MongoDB 7.0.34, 1 | 43 | 23.5 | | 64.3 |
+
+MongoDB's run with 64 clients exceeded the time limit. A commit costs as much CPU as about 30 plain writes, and has not been profiled.
+
 ## Not built
 
 | Feature | Design |

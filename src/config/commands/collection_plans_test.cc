@@ -9,7 +9,7 @@ class CollectionPlansTest : public CatalogFixture {
   Plan plan_index(std::string_view specification) {
     messages::CreateIndexesRequest request;
     request.add_indexes()->set_specification(document::make_document(specification));
-    return plan_index_creation(catalog_, get_collection(), request, operation_id_);
+    return plan_index_creation(catalog_, get_collection(), request, HybridTime{}, operation_id_);
   }
 
   Plan plan_incarnation_drop(std::uint64_t incarnation) const {
