@@ -142,9 +142,8 @@ Task<Status> backfill_batch(LogContext& context, EntryWriter& entry_writer, Docu
     // that brings the key back adds the holder itself.
     EntryWriter::AdditionOptions options{.version = runtime.generate_hybrid_time(),
                                          .is_backfill = true};
-    const Status status =
-        co_await entry_writer.add_holders(batch->schema, batch->additions, std::move(options),
-                                          runtime.get_deadline_after(batch_timeout));
+    const Status status = co_await entry_writer.add_holders(
+        batch->schema, batch->additions, options, runtime.get_deadline_after(batch_timeout));
     if (!status.ok() && !is_internal_code(status.error().code)) co_return status;
     for (Addition& addition : std::exchange(batch->additions, {})) {
       if (addition.state == Addition::State::added) continue;

@@ -209,8 +209,7 @@ Task<Status> EntryWriter::complete_claim(Claim& claim, storage::Value document) 
   Backoff backoff(1ms, 50ms);
   while (true) {
     AdditionOptions options{.version = claim.version_, .priority_time = claim.priority_time_};
-    CO_RETURN_IF_ERROR(
-        co_await add_holders(claim.schema_, claim.additions_, std::move(options), deadline));
+    CO_RETURN_IF_ERROR(co_await add_holders(claim.schema_, claim.additions_, options, deadline));
     if (const Addition* duplicate = find_duplicate(claim.additions_))
       co_return describe_duplicate(*claim.schema_, *duplicate, document);
     if (claim.is_revoked_ || std::ranges::none_of(claim.additions_, is_pending)) co_return Status();
@@ -250,7 +249,7 @@ Task<std::unique_ptr<std::deque<EntryWriter::Claim>>> EntryWriter::claim_inserts
   if (additions.empty()) co_return owned_claims;
   AdditionOptions options{.version = claims.back().version_, .checks_holders = false};
   // Each statement reports its own error.
-  std::ignore = co_await add_holders(claims.front().schema_, additions, std::move(options),
+  std::ignore = co_await add_holders(claims.front().schema_, additions, options,
                                      get_claim_deadline(context_.runtime));
   auto sent = additions.begin();
   for (Claim& claim : claims) {
@@ -267,8 +266,8 @@ Task<Status> EntryWriter::add_transaction_holders(
   if (additions.empty()) co_return Status();
   const HybridTime version = context_.runtime.generate_hybrid_time();
   AdditionOptions options{.version = version, .transaction = &request};
-  Status status = co_await add_holders(schema, additions, std::move(options),
-                                       get_claim_deadline(context_.runtime));
+  Status status =
+      co_await add_holders(schema, additions, options, get_claim_deadline(context_.runtime));
   // Their checks are pending until the transaction has ended.
   for (const Addition& addition : additions)
     add_suspect(*schema, *addition.index, document_key, addition.index_key, version);
