@@ -35,7 +35,8 @@ class IndexPlansTest : public CatalogFixture {
   Plan plan_index(std::string_view specification, const std::string& collection = name) {
     messages::CreateIndexesRequest request;
     request.add_indexes()->set_specification(document::make_document(specification));
-    return plan_index_creation(catalog_, get_collection(collection), request, HybridTime{}, operation_id_);
+    return plan_index_creation(catalog_, get_collection(collection), request, HybridTime{},
+                               operation_id_);
   }
 
   void finish_round(const std::string& collection = name) {

@@ -105,8 +105,7 @@ TEST_F(GlobalIndexScenario, ALookupAsksOnlyTheShardsOfItsEntryAndDocument) {
 
 TEST_F(GlobalIndexScenario, ADelayedRemovalSparesAHolderThatWasAddedAgain) {
   ASSERT_EQ(run_command(format_insert(1, 7)).get_integer("n"), 1);
-  MessageRule& removal = intercept_messages(
-      {methods::write_entries.id}, MessageAction::drop, 1);
+  MessageRule& removal = intercept_messages({methods::write_entries.id}, MessageAction::drop, 1);
   ASSERT_EQ(run_command(format_delete(1)).get_integer("n"), 1);
   wait_for_match(removal);
   ASSERT_EQ(run_command(format_insert(1, 7)).get_integer("n"), 1);
