@@ -28,6 +28,7 @@ try {
   const table = new FigureTable();
   for (let round = 0; round < Number(flags.rounds); round++) {
     for (const index of flags.indexes.split(',')) {
+      /** @type {Record<string, string>} */
       const common = index === 'none' ? {} : { 'reference-index': index };
       await getReport(
         startLoad(cluster, flags, { ...common, mix: 'read=1', warmup: 0, duration: 1 }),
@@ -48,7 +49,7 @@ try {
             ...run,
             'skip-load': true,
             warmup: 1,
-            'server-pids': pids,
+            'server-pids': pids.join(','),
             'skip-verification': true,
           }),
         );
