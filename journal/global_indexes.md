@@ -53,7 +53,7 @@ A rebuild only adds holders to the same entry collection, so the surviving entri
 
 - In the simulator, and independently on real processes, a transaction that handed a key over got `DuplicateKey` after its first shard had aborted it. The check now answers "pending" on a participant that lacks the transaction.
   The first fix missed the case in which a move had caused the abort, so that the new owner was no participant: 4 of 350 seeds.
-- A tester found that a rebuild accepted duplicates without a trace. They are now logged and alerted.
+- A tester (a model) found that a rebuild accepted duplicates without a trace. They are now logged and alerted.
 - The Node.js driver's `createIndex` drops unknown options, so it creates a local index. The manual gives the command.
 
 ## Cost

@@ -90,7 +90,7 @@ A backup's cut is one hybrid time. If it holds a decision, it holds every prepar
 
 Each of the eleven deliberate bugs of transactions in `tests/mutations` failed a seed from 5000 to 5012, with `--emphasize transactions --disable load,lost_ranges`.
 
-## What an independent tester found
+## What an independent tester (a model) found
 
 | Bug | Cause | Fix |
 |---|---|---|
