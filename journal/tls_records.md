@@ -57,7 +57,7 @@ The layer had had three bugs, so I compared it with sections 4.6.3, 5 and 6. `tl
 | `close_notify` before closing | Not sent, as before with OpenSSL's records. Every message states its length. |
 | The kernel must not encrypt with the same key | The fix had no test. One now loads a system configuration with `Options = KTLS`, and fails without the fix. |
 
-The fuzzer found nothing in 54,000 runs. It finds at once a layer that keeps its key after announcing an update, and one that ignores padding.
+The fuzzer found nothing in 670,000 runs. It finds at once a layer that keeps its key after announcing an update, and one that ignores padding.
 
 In a paired profile with TLS, a router had 7 µs more user time: 2.5 in AES-GCM, 1.5 in first loads of OpenSSL's cipher contexts, and 1 in its look-ups of parameters. Calling the provider's
 functions directly would avoid the last two. That was not built, since it would add to the security-critical code that is ours.
