@@ -137,6 +137,16 @@ A file is in key order, but its keys come from all ranges, so a range of 32,000 
 - The oldest 16 files are merged in key order once the newer unmerged ones hold a sixteenth of the live bytes. That costs one more copy in a document's life, and keeps documents of one age
   together, so their files still expire whole. Sorting all cold data would be leveled compaction again. Files whose sampled keys do not alternate, as after a move, are left alone.
 
+With that readahead and [the faster decompression](compress_once.md#the-codec), two alternating runs on a busy guest gave these µs per document. There were 300,000 documents and 234 MiB per member, so the
+page cache held a part of the files. The runs differ by more than the target of a fifth.
+
+| | Scan | Its CPU time | Index build | Its CPU time | Backup | Its CPU time |
+|---|---|---|---|---|---|---|
+| Value files | 3.2, 3.2 | 3.1, 2.5 | 13.4, 16.7 | 10.2, 11.0 | 15.8, 23.7 | 9.0, 8.4 |
+| Release 0.2.0 | 3.0, 5.0 | 3.8, 4.5 | 16.3, 9.5 | 10.7, 7.1 | 28.7, 22.5 | 32, 31 |
+
+Before both changes, one run with 400,000 documents had a scan of 14.6 µs against 8.6. The readahead alone showed no gain beyond the noise.
+
 ## Tests
 
 `ValueFileEngineTest` cuts the power at each file system call of conversions, write-backs, collections, a checkpoint and a start. Deliberate bugs that it or `ValueFilesOnRocksDbTest` catches: no sync of a file,
