@@ -67,3 +67,6 @@ disturbed, so these are rough. Server CPU time per operation, in µs:
 | Local | 148 | 370 | 413 | 489 |
 | Global | 160 | 248 | 446 | 647 |
 | Global, unique | 357 | 218 | 483 | 715 |
+
+None of the five deliberate bugs of global indexes in `tests/mutations/mutations.toml` has been shown to be caught. `indexed_write_repeats` passed 25 seeds with
+`--emphasize global_indexes`, and the other four have not been run.
