@@ -361,7 +361,7 @@ void SocketStream::handle_events(std::uint32_t events) {
 }
 
 void SocketStream::prefetch_handler() const {
-  prefetch_bytes(get_handler(), prefetched_handler_bytes);
+  if (get_handler() != nullptr) prefetch_bytes(get_handler(), prefetched_handler_bytes);
 }
 
 void SocketStream::update_triggering() {

@@ -150,9 +150,11 @@ void ValueCache::run_prefetches() {
   prefetches_.clear();
   for (const auto& [entry, target] : entries) prefetch_bytes(entry, sizeof(Entry));
   for (const auto& [entry, target] : entries) {
-    // The reference count precedes the string.
-    prefetch_line(reinterpret_cast<const char*>(entry->value.get()) - sizeof(std::uint64_t));
-    prefetch_line(entry->value.get());
+    if (const auto* value = reinterpret_cast<const char*>(entry->value.get())) {
+      // The reference count precedes the string.
+      prefetch_line(value - sizeof(std::uint64_t));
+      prefetch_line(value);
+    }
     if (target == PrefetchTarget::entry && entry->hint.record != nullptr) {
       prefetch_bytes(entry->hint.record, sizeof(MemtableRecord));
     }

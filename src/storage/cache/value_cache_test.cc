@@ -26,6 +26,14 @@ TEST(ValueCacheTest, KeepsAUsedValueWhileManyUnusedOnesPass) {
   EXPECT_LE(cache.get_byte_count(), mebibyte);
 }
 
+TEST(ValueCacheTest, PrefetchesTheEntryOfADeletedKey) {
+  ValueCache cache(mebibyte, 1);
+  cache.put("deleted", nullptr);
+  cache.queue_prefetch("deleted", PrefetchTarget::value);
+  cache.run_prefetches();
+  EXPECT_EQ(cache.find("deleted"), std::optional(Value()));
+}
+
 TEST(ValueCacheTest, KeepsAValueThatReturnsSoonAfterItsEviction) {
   ValueCache cache(mebibyte, 1);
   cache.put("returning", make_value("1"));
