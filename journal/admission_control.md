@@ -197,3 +197,18 @@ service, so the limit fell below the disk's concurrency, and the goodput in the 
 Two cases overloaded a shard by running it at nice 16 beside a busy loop. As reads became cheaper, one time slice served all 1,500 connections, so the queue never stood, and 2 of 6 runs
 ended without a refusal. That is a series of pauses and no overload. The cases now stop and continue the members themselves, in slices of 0.4 ms. Their output also showed that a command for
 several shards blamed the first of them instead of the overloaded one, in its error and in `waybill_shed_commands_total`.
+
+## On a slow guest
+
+Commit a2d9e45, `benchmarks/overload.js --quota 0.3 --duration 4`, one run. The guest had lost 7 CPUs to its hypervisor ten minutes earlier, and a shard with no overload had a p99 of 61 ms on it, so
+these figures may be the guest's. Every target but that of the batches is **missed**, and no earlier commit ran beside it.
+
+| Load, client timeout | Goodput with back-off, % | Without, % | Admitted p99, ms |
+|---|---|---|---|
+| 150%, 250 ms | 50 | 39 | 219 |
+| 150%, 10 s | 113 | 82 | 116 |
+| 300%, 250 ms | 59 | 46 | 1,970 |
+| 300%, 10 s | 62 | 82 | 446 |
+
+At 80% of the capacity nothing was refused without a fault, but 53,300 commands after a pause of the primary, 52,300 after a step-down and 28,500 beside a move. An earlier run had 40,900 after a step-down.
+The cause is not established. Beside a slow shard, the others kept their throughput at a p99 of 34 ms (Node) and 295 ms (PyMongo), from 12 and 29. The latency targets were not met after an overload.

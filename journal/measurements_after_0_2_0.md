@@ -23,6 +23,26 @@ omit most compactions.
 
 That is 1.43 times less, which **misses** the goal of 1.5 times. A program that only moves the bytes takes 52 µs. Guests differ by about 15%, so compare only runs on one guest.
 
+Commit 6aaca88 took 81 µs (routers 43.7, members 37.6) against 126, and commit 72115c1 took 78 against 123 on another guest: 1.55 and 1.57 times less. The members' gain of 13% on a busy host
+did not show there. The aim of 2 times is **missed**.
+
+On a guest whose hypervisor withheld 6 to 10 CPUs, commit a2d9e45 took 135 µs (60.8 and 73.8) against 153 (69.5 and 83.8), only 1.14 times less. Both had a p99 above 100 ms, and the new members had
+started I/O threads, which took 15 µs. The dense quarter reached only 142,000 operations/s there.
+
+## Other runs
+
+Each is one run. Where two figures are given, the second is of release 0.2.0.
+
+| Commit | Measure | Result |
+|---|---|---|
+| 787f015 | 150,000 reads/s of one key through 200 unpaced routers | A p99 of 2.7 ms, and 31 µs per read |
+| 39c8a3f | A range move before the I/O budget tolerated it | 50 MiB/s; the goal of 200 is still **missed**, at 129 |
+| a2d9e45, on the slow guest | Steady state at 4 times the memory: members' µs per operation | 128 against 277. Cached, it took 67, so the goal of 1.3 times that is **missed**. Each run had a read p99 of 61 to 104 ms. |
+| The same | Disk bytes per write; file bytes per document | 4,220 against 22,000; 1,030 against 1,770 |
+| The same | µs per cold document of a scan, an index build and a backup | 4.8, 13.7 and 17.8 against 6.3, 17.1 and 26.7 |
+| The same | 45 workloads through the Node driver, with one client | The release took 0.95 to 1.06 times the CPU time for 37 of them. Projections (0.88) and range scans (0.86) of large documents have become **slower**. |
+| 72115c1 | 10,000 clients reconnect with TLS and SCRAM | All logged in within 5.0 s. Established clients had a p99 of 6.6 and 15.9 ms. |
+
 ## Backup and restore
 
 The goals were 200 MiB/s per shard for `backup` and for `restore`, and 25,000 changes/s per shard for `roll-forward`. All three were **missed**, at 108 MiB/s, 65 MiB/s and 24,200 changes/s.

@@ -265,6 +265,19 @@ refusals and timeouts, one election and no wrong answer. It was behind from its 
 time? One host cannot answer it: it has 32 cores for what took 37, and neither tunnels nor uneven machines. The same run tries the faults and the spares of the full run, in `slow_hosts.txt`.
 It needs 15 shards and 50 routers, because the last run fell behind only at that size.
 
+Commit 10398c1 ran once on 47 KVM guests with 206 cores: 15 of 6 cores with three members each, 20 of 4 cores with the routers, 10 generators, one host with three spares, and one for the set-up.
+The settings were `cache_bytes=128MiB`, `log_window_bytes=256MiB` and `dead_member_timeout_ms=15000`. [The manual](../docs/performance.md#separate-machines) has the figures.
+
+**Answer: it holds.** The slow machines caused no election and no refusal, and no primary's loop was awake for more than 47% of the run. Spares replaced the three members of the destroyed host.
+
+- The 99 µs are 40 of the routers, 24 of the primaries and **35 of the followers**, counted by role without the nodes that were killed, so the total is somewhat low. Release 0.2.0's
+  predecessor took 196 µs in a run with other machines and a longer duration, so this is no paired comparison. Four times 18.5 cores is 74, a lower bound for the full size.
+- One generator of ten had a request above 150 ms in 68 of the first 135 seconds, and the others in none. It also had all 210 refusals, and one router host logged six times as much as the others.
+  I take that host for the cause of the echo's p99 and of the long requests to unaffected shards, but did not confirm it. So the run **cannot show** that a stall stays within its shard.
+- **Missed:** beside the slow machines, the read p99 exceeded the echo's by 11.4 ms, where 10 are allowed. A paused primary stalled its shard for 847 ms, and one cut off from the routers for 898 ms,
+  where about 670 are allowed.
+- After each failover the balancer moved another shard's primary. Once it moved one and moved it back 0.4 s later.
+
 ## Not tried
 
 - Any later commit at 60 shards. [failover_backlog.md](failover_backlog.md) continues this work.
