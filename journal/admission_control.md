@@ -212,3 +212,7 @@ these figures may be the guest's. Every target but that of the batches is **miss
 
 At 80% of the capacity nothing was refused without a fault, but 53,300 commands after a pause of the primary, 52,300 after a step-down and 28,500 beside a move. An earlier run had 40,900 after a step-down.
 The cause is not established. Beside a slow shard, the others kept their throughput at a p99 of 34 ms (Node) and 295 ms (PyMongo), from 12 and 29. The latency targets were not met after an overload.
+
+Commit 6a9bd73 then ran once on a quiet guest. Nothing was refused at 80%, in any of the four cases, so the refusals above depend on the host. Seven of the eight cells had a goodput of 103% to 116%,
+and that of 300% with 250 ms and back-off had 86%. The admitted p99 was 93 to 113 ms, and the recovery took 3 s. Beside a slow shard, the others' p99 rose from 6 to **95 ms** through both drivers.
+That is far worse than the 17 to 21 ms of the first paced version, and is not explained. The quota now gives the shard 28,900 operations/s, so its load may saturate the benchmark's one router.

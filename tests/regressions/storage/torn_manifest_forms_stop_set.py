@@ -12,7 +12,6 @@ Expected: the set serves, because no synced byte is lost.
 
 import glob
 import os
-import shutil
 import signal
 import sys
 
@@ -23,7 +22,7 @@ HEADER_BYTES, DOCUMENT_COUNT = 7, 4000
 FORM = "control" if IS_CONTROL else sys.argv[1]
 
 
-def find_table_file(member, is_ingested):
+def read_table_file(member, is_ingested):
     for path in glob.glob(f"{member.data_directory}/store/engine-*/*.sst"):
         try:
             with open(path, "rb") as file:
@@ -35,15 +34,16 @@ def find_table_file(member, is_ingested):
             content.endswith(bytes.fromhex("f7cff485b741e288"))
             and (b"xternal_sst_file" in content) == is_ingested
         ):
-            return path
+            return content
     return None
 
 
-def tear_manifest(member):
+def tear_manifest(member, unlisted_content):
     (current_path,) = glob.glob(f"{member.data_directory}/store/engine-*/CURRENT")
     directory = os.path.dirname(current_path)
     if FORM != "stale-bytes":
-        shutil.copy(find_table_file(member, FORM == "obsolete-file"), f"{directory}/099999.sst")
+        with open(f"{directory}/099999.sst", "wb") as file:
+            file.write(unlisted_content)
     with (
         open(current_path) as current,
         open(os.path.join(directory, current.read().strip()), "r+b") as manifest,
@@ -69,17 +69,27 @@ def check_power_loss():
         parcels = client.tracking.parcels
         parcels.insert_many({"_id": key, "padding": "x" * 500} for key in range(DOCUMENT_COUNT))
 
+        # A compaction can consume every ingested file, so the last one that was seen is kept.
+        table_contents = {}
+
+        def save_table_files():
+            for member in members:
+                if content := read_table_file(member, FORM == "obsolete-file"):
+                    table_contents[member.name] = content
+            return len(table_contents) == len(members)
+
         def has_compacted():
             parcels.update_many({}, {"$set": {"padding": os.urandom(500)}})
-            return all(find_table_file(member, False) for member in members)
+            return save_table_files() and all(read_table_file(member, False) for member in members)
 
         wait_until(has_compacted, "a compaction on every member")
         parcels.update_one({"_id": 0}, {"$set": {"is_delivered": True}})
         for member in members:
             member.stop(signal.SIGTERM)
+        save_table_files()
         for member in members:
             member.remove_marker()
-            tear_manifest(member)
+            tear_manifest(member, table_contents[member.name])
             member.start()
         reply = client.tracking.command("count", "parcels", maxTimeMS=15_000, check=False)
         if reply.get("n") == DOCUMENT_COUNT:
