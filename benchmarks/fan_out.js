@@ -8,6 +8,7 @@ import { startBench } from '../tests/harness/bench.js';
 import { startCluster } from '../tests/harness/cluster.js';
 import { runProcess, waybillBinary } from '../tests/harness/process.js';
 import { IdleStreams } from './idle_streams.js';
+import { MemoryGroup } from './large_data/memory_group.js';
 import {
   FigureTable,
   getReport,
@@ -37,6 +38,7 @@ const latencyTargetsMs = { 'Read p99 ms': 10, 'Write p99 ms': 25 };
 const overloadedLateness = 10;
 // The default of a member with 8 CPUs. `cluster start` would divide the host among all nodes.
 const ioThreadCount = 4;
+const documentBytes = 2048;
 
 // All three members share 8 CPUs. Pings would saturate the other CPUs at about 70,000 operations/s.
 const oneShard = {
@@ -96,6 +98,7 @@ const flags = /** @type {const} */ ({
   rates: { type: 'string' },
   'command-rate': { type: 'string' },
   'idle-streams': { type: 'string' },
+  'data-per-memory': { type: 'string' },
   secure: { type: 'boolean', default: false },
   set: { type: 'string', multiple: true },
   variant: { type: 'string', multiple: true },
@@ -114,6 +117,8 @@ it overloads the cluster, and report the last rate that met the latency targets.
 --rates replaces the shapes' rates, and --rate-factor multiplies them. Pings raise the commands per
 second to --command-rate, which paces routers from 1,000 each.
 --idle-streams COUNT repeats the first rate beside that many idle change streams, and then without.
+--secure enables TLS and logins. --data-per-memory RATIO limits each shard member's memory, page cache
+included, to its shard's data divided by RATIO. It requires root, and skips the shapes on tmpfs.
 --set NAME=VALUE changes a setting, and each --variant NAME=VALUE adds a run with that setting.
 The exit code is 1 if an answer was wrong.
 
@@ -270,14 +275,47 @@ async function measureCluster(cluster, shape, seed) {
 }
 
 /**
+ * Returns the memory limit of each shard member, or 0 if it has none.
+ * @param {Shape} shape
+ */
+function getMemberMemoryBytes({ shards, directory }) {
+  if (directory || !options['data-per-memory']) return 0;
+  const dataBytes = (documentBytes * Number(options.documents)) / shards;
+  return 2 ** 20 * Math.ceil(dataBytes / Number(options['data-per-memory']) / 2 ** 20);
+}
+
+/**
+ * Restarts each shard member in a control group of its own, which is added to `groups`.
+ * @param {import('../tests/harness/cluster.js').Cluster} cluster
+ * @param {number} memoryBytes
+ * @param {MemoryGroup[]} groups
+ */
+async function limitMemberMemory(cluster, memoryBytes, groups) {
+  const { directory, options: clusterOptions } = cluster;
+  for (const { name, pid, role } of await cluster.getNodes()) {
+    if (role !== 'shard') continue;
+    const group = await new MemoryGroup(`waybill-${pid}-${name}`).create(memoryBytes);
+    groups.push(group);
+    await cluster.runCommand('stop-node', name);
+    const [program, ...argumentList] = group.wrapCommand([
+      ...[String(clusterOptions.binary), 'cluster', 'start-node', '--directory', directory, name],
+    ]);
+    await runProcess(program, argumentList);
+    await cluster.waitUntilHealthy();
+  }
+}
+
+/**
  * Returns the settings of each run of `binary`, by the run's name.
  * @param {string} binary
  * @param {Shape} shape
  */
-async function listVariants(binary, { shards }) {
+async function listVariants(binary, shape) {
+  const { shards } = shape;
   const settingList = await runProcess(binary, ['settings']);
   const settings = {
-    cache_bytes: shards > 12 ? '128MiB' : '1GiB',
+    // A quarter is the default of a member with little memory.
+    cache_bytes: getMemberMemoryBytes(shape) / 4 || (shards > 12 ? '128MiB' : '1GiB'),
     log_window_bytes: shards > 12 ? '32MiB' : '128MiB',
     ...(settingList.includes('io_thread_count') && { io_thread_count: ioThreadCount }),
     ...parseSettings(options.set ?? []),
@@ -311,13 +349,18 @@ async function measureShapes() {
           const cluster = await startCluster({
             ...{ binary, shards, routers, settings, isSecure: options.secure },
           });
+          /** @type {MemoryGroup[]} */
+          const groups = [];
           try {
+            const memoryBytes = getMemberMemoryBytes(shape);
+            if (memoryBytes > 0) await limitMemberMemory(cluster, memoryBytes, groups);
             table.addFigures(
               `${name} of ${variantName}`,
               await measureCluster(cluster, shape, round + 1),
             );
           } finally {
             await cluster.destroy();
+            for (const group of groups) await group.remove();
           }
         }
       }
