@@ -21,6 +21,8 @@ const options = parseArgs({
     loads: { type: 'string', default: '100,150,300' },
     connections: { type: 'string', default: '4000' },
     duration: { type: 'string', default: '5' },
+    // TLS and authentication.
+    secure: { type: 'boolean', default: false },
     rounds: { type: 'string', default: '3' },
   },
 }).values;
@@ -31,11 +33,13 @@ for (const name of options.cases.split(',')) {
   if (!(name in cases)) {
     throw new Error(`--cases has "${name}"; expected ${Object.keys(cases).join(', ')}`);
   }
-  const { shards, routers, cpuCount, selectLimitedNodes, flags, measure } = cases[name];
+  const { shards, routers, cpuCount, selectLimitedNodes, measure } = cases[name];
+  const { flags, connectionCounts } = cases[name];
   const firstCpu = parseInt(options['server-cpus'] ?? '0');
   const layout = {
     shards: String(shards),
     routers: String(routers),
+    isSecure: options.secure,
     ...(cpuCount && { 'server-cpus': `${firstCpu}-${firstCpu + cpuCount - 1}` }),
   };
   /**
@@ -53,7 +57,9 @@ for (const name of options.cases.split(',')) {
     // The highest closed-loop throughput of any binary.
     let capacity = 0;
     for (const binary of binaries) {
-      const throughput = await runOnCluster(binary, (cluster) => cluster.measureCapacity(flags));
+      const throughput = await runOnCluster(binary, (cluster) =>
+        cluster.measureCapacity(flags, connectionCounts),
+      );
       table.addFigures(`${binary}: closed loop`, { 'Operations/s': throughput });
       capacity = Math.max(capacity, throughput);
     }

@@ -14,13 +14,14 @@ import { createShardedCollection, listRanges, moveRange } from '../../tests/harn
  * @property {number} [cpuCount] The nodes get only this many CPUs, from the first of --server-cpus.
  * @property {(cluster: LimitedCluster) => Promise<import('../../tests/harness/cluster.js').NodeStatus[]>} selectLimitedNodes
  * @property {BenchFlags} [flags] Of the load that measures the capacity.
+ * @property {number[]} [connectionCounts] Of the closed loops that measure the capacity.
  * @property {(cluster: LimitedCluster, capacity: number, record: Recorder, loads: number[]) => Promise<void>} measure
  */
 
 // Sends all of the load to shard0, which has the first third of the keys.
 const firstShardFlags = { 'hot-interval-share': 1, 'hot-interval-width': 0.25 };
 
-const sharedCpuFlags = { connections: 6000, warmup: 3 };
+const sharedCpuFlags = { warmup: 3 };
 
 /** @param {LimitedCluster} limited */
 const selectFirstShard = ({ cluster }) => cluster.getMembers('shard0');
@@ -42,6 +43,30 @@ function estimateAdmittedP99Ms({
   let remainingCount = (rate * durationUs) / 1e6 / 100;
   const [latencyUs] = buckets.find(([, count]) => (remainingCount -= count) < 0) ?? [NaN];
   return latencyUs / 1000;
+}
+
+/**
+ * Returns the time from `startSecond` until every later second before `endSecond` meets the latency
+ * targets, or Infinity if the last one does not.
+ * @param {any} report Of a load with a report-interval of 1.
+ * @param {number} startSecond
+ * @param {number} endSecond
+ */
+function computeRecoverySeconds(report, startSecond, endSecond) {
+  /** @param {number} second */
+  const getP99sMs = (second) =>
+    ['all_reads', 'all_writes'].map(
+      (name) => report.latencies[`${name}_from_${String(second).padStart(4, '0')}s`]?.p99_us / 1000,
+    );
+  const p99sMs = Array.from({ length: endSecond - startSecond }, (_, offset) =>
+    getP99sMs(startSecond + offset),
+  );
+  const series = p99sMs.map((pair) => pair.map(Math.round).join('/')).join(' ');
+  console.error(`read/write p99 ms from second ${startSecond}: ${series}`);
+  const lastMissIndex = p99sMs.findLastIndex(
+    ([readMs, writeMs]) => !(readMs <= 10 && writeMs <= 25),
+  );
+  return lastMissIndex === p99sMs.length - 1 ? Infinity : lastMissIndex + 1;
 }
 
 /**
@@ -94,18 +119,44 @@ async function measureRecovery(limited, capacity, record) {
     },
     () => sleep(1000 * overloadSeconds).then(() => limited.setLimit(Infinity)),
   );
-  /** @param {number} second */
-  const meetsTargets = (second) => {
-    const suffix = `_from_${String(second).padStart(4, '0')}s`;
-    const [reads, writes] = ['all_reads', 'all_writes'].map(
-      (name) => report.latencies[name + suffix],
-    );
-    return reads?.p99_us <= 10_000 && writes?.p99_us <= 25_000;
-  };
-  let second = duration;
-  while (second > overloadSeconds && meetsTargets(second - 1)) second--;
   record('after 200%', {
-    'Recovery, s': second === duration ? Infinity : second - overloadSeconds,
+    'Recovery, s': computeRecoverySeconds(report, overloadSeconds, duration),
+  });
+}
+
+/**
+ * Kills every third router and one member of each replica set, which in every third set is the
+ * primary, and starts them again.
+ * @type {Case['measure']}
+ */
+async function measureThirdKilled(limited, capacity, record) {
+  const { cluster, options } = limited;
+  const [killSecond, returnSecond, duration] = [3, 12, 21];
+  const nodes = await cluster.getNodes();
+  const setNames = [
+    ...new Set(nodes.flatMap(({ role, shard }) => (role === 'shard' ? shard : []))),
+  ];
+  const killedNodes = nodes.filter(({ role }) => role === 'router').filter((_, i) => i % 3 === 0);
+  for (const [index, setName] of [...setNames, 'config'].entries()) {
+    const state = index % 3 === 0 ? 'primary' : 'follower';
+    const members = await cluster.getMembers(String(setName));
+    killedNodes.push(...members.filter((member) => member.state === state).slice(0, 1));
+  }
+  const report = await limited.runLoad(
+    { connections: options.connections, rate: 0.45 * capacity, 'report-interval': 1, duration },
+    async () => {
+      const returnTimer = sleep(1000 * returnSecond);
+      await sleep(1000 * killSecond);
+      await cluster.killNodes(...killedNodes);
+      await returnTimer;
+      await Promise.all(killedNodes.map((node) => cluster.startNode(node)));
+    },
+  );
+  record('45%', {
+    'Recovery after the start, s': computeRecoverySeconds(report, 0, killSecond),
+    'After the kills, s': computeRecoverySeconds(report, killSecond, returnSecond),
+    'After the return, s': computeRecoverySeconds(report, returnSecond, duration),
+    Failures: report.totals.errors,
   });
 }
 
@@ -221,15 +272,19 @@ async function measureHandOver(limited, capacity, record) {
 
 /** @type {Case['measure']} */
 async function measureSharedCpus(limited, capacity, record) {
+  const { cluster, options } = limited;
   const initialCount = await limited.countRefusals();
+  const initialElectionCount = await cluster.countElections();
   const report = await limited.runLoad({
     ...sharedCpuFlags,
+    connections: Math.max(6000, 90 * Number(options.routers)),
     rate: 3 * capacity,
     'overload-retries': 2,
   });
   record('300%', {
     'Goodput, % of capacity': (100 * report.operations_per_second) / capacity,
     Refusals: (await limited.countRefusals()) - initialCount,
+    Elections: (await cluster.countElections()) - initialElectionCount,
   });
 }
 
@@ -267,7 +322,7 @@ export const cases = {
     routers: 2,
     selectLimitedNodes: async ({ cluster }) => [await cluster.waitForPrimary('shard0')],
     // Too few for a hand-over, which would raise the capacity.
-    flags: { connections: 32 },
+    connectionCounts: [32],
     measure: measureHandOver,
   },
   'shared-cpus': {
@@ -276,6 +331,22 @@ export const cases = {
     cpuCount: 3,
     selectLimitedNodes: async () => [],
     flags: sharedCpuFlags,
+    connectionCounts: [1500, 6000],
     measure: measureSharedCpus,
+  },
+  'full-size': {
+    shards: 60,
+    routers: 200,
+    selectLimitedNodes: async () => [],
+    flags: sharedCpuFlags,
+    connectionCounts: [4000, 12_000],
+    measure: measureSharedCpus,
+  },
+  'third-killed': {
+    shards: 3,
+    routers: 3,
+    selectLimitedNodes: async () => [],
+    connectionCounts: [256, 1024],
+    measure: measureThirdKilled,
   },
 };

@@ -34,7 +34,8 @@ export class LimitedCluster {
    * @param {(cluster: LimitedCluster) => Promise<T>} measure
    */
   static async run(options, binary, measure) {
-    const settings = { cache_bytes: '128MiB', log_window_bytes: '64MiB' };
+    const logWindowBytes = Number(options.shards) > 15 ? '16MiB' : '64MiB';
+    const settings = { cache_bytes: '128MiB', log_window_bytes: logWindowBytes };
     const cluster = /** @type {import('../../tests/harness/cluster.js').Cluster} */ (
       await startMeasuredCluster(options, settings, { binary, isSecure: options.isSecure })
     );
@@ -99,12 +100,12 @@ export class LimitedCluster {
   }
 
   /**
-   * Returns the higher throughput of two closed loops.
+   * Returns the highest throughput of a closed loop with each of `connectionCounts`.
    * @param {BenchFlags} [flags]
    */
-  async measureCapacity(flags) {
+  async measureCapacity(flags, connectionCounts = [64, 256]) {
     let capacity = 0;
-    for (const connections of [64, 256]) {
+    for (const connections of connectionCounts) {
       capacity = Math.max(capacity, await this.measureClosedLoop({ connections, ...flags }));
     }
     return capacity;
