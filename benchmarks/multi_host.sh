@@ -3,10 +3,10 @@
 # environment:
 #
 #   MEMBER_HOSTS     a multiple of three hosts; member m of every set runs on a host whose index is
-#                    m modulo 3, so every third host together holds one member of each set
+#                    m modulo 3, and that remainder is the host's zone
 #   ROUTER_HOSTS     hosts of the routers; each generator uses an equal part of them
 #   GENERATOR_HOSTS  hosts of the load generators
-#   SPARE_HOSTS      hosts that each run three spares (default: none)
+#   SPARE_HOSTS      hosts that each run three spares, in zones by the same rule (default: none)
 #   TOOL_HOST        the host of the setup, of backups and of mongorestore; it needs `npm ci`
 #   SHARD_COUNT, ROUTER_COUNT
 #   CREDENTIALS      a directory from `waybill generate-credentials` that names the router hosts
@@ -15,6 +15,7 @@
 #   ROUTER_CPUS      a taskset CPU list for this host's routers (default: any CPU)
 #   NODE_FLAGS       further flags of every node, such as "--set cache_bytes=128MiB"
 #   RATE_PER_SHARD   operations per second that `run` offers (default: 12500, the design peak)
+#   DOCUMENTS_PER_SHARD  shipments that `load` inserts (default: 150000)
 #   MOVE_INTERVAL_MS how often `run` moves a range (default: never)
 #   WAYBILL          the binary (default: build/release/waybill)
 #
@@ -23,9 +24,13 @@
 #        multi_host.sh setup            adds the shards and creates the ranges
 #        multi_host.sh load             inserts the shipments
 #        multi_host.sh run NAME START SCHEDULE [BENCH_FLAG]...
-#                                       measures from Unix time START, 45 s or more ahead, with the
+#                                       measures from Unix time START, 60 s or more ahead, with the
 #                                       faults of the file SCHEDULE (see multi_host/faults.sh), and
 #                                       writes LOG_DIRECTORY/NAME for multi_host/summarize.js
+#        multi_host.sh verify           reads every shipment, and compares it with the writes of all runs
+#        multi_host.sh collect FILE [RECORD_COUNT]
+#                                       packs LOG_DIRECTORY into FILE, a .tar.xz, with at most
+#                                       RECORD_COUNT (400) log records of each node's frequent events
 #        multi_host.sh uri [HOST]...    prints the URI of all routers, or of those hosts'; it holds
 #                                       root's password
 #        multi_host.sh status [--json]  shows every member of the cluster
@@ -45,7 +50,7 @@ http_port_offset=4000
 
 # The design peak, except for the number of shipments.
 rate_per_shard=${RATE_PER_SHARD:-12500}
-document_count=$((SHARD_COUNT * 150000))
+document_count=$((SHARD_COUNT * ${DOCUMENTS_PER_SHARD:-150000}))
 range_count=$((SHARD_COUNT * 50000 / 60))
 warmup_seconds=5
 
@@ -59,6 +64,13 @@ find_host_index() {
     [[ ${candidates[index]} != "$host" ]] || { echo "$index" && return; }
   done
   return 1
+}
+
+# Prints the index of this host's zone, or fails on a host without members or spares.
+get_zone_index() {
+  local index
+  index=$(find_host_index "${member_hosts[@]}" || find_host_index "${spare_hosts[@]}") || return 1
+  echo $((index % 3))
 }
 
 # sleep_until UNIX_SECONDS
@@ -103,7 +115,8 @@ start_node() {
   shift 3
   [[ ${address%:*} == "$host" ]] || return 0
   is_running "$DIRECTORY/$name.pid" && return 0
-  [[ $role == router ]] || set -- --data-directory "$DIRECTORY/$name" "$@"
+  [[ $role == router ]] ||
+    set -- --data-directory "$DIRECTORY/$name" --set "failure_domain=zone-$(get_zone_index)" "$@"
   [[ $role != router || -z ${ROUTER_CPUS:-} ]] || launcher=(taskset -c "$ROUTER_CPUS")
   "${launcher[@]}" "$waybill" "$role" --name "$name" --settings "$cluster_file" \
     --pid-file "$DIRECTORY/$name.pid" --listen "0.0.0.0:$port" \
@@ -124,6 +137,7 @@ add_cluster_uuid() {
 
 start_nodes() {
   local member shard router address index
+  [[ ! -e $DIRECTORY/destroyed ]] || return 0
   for member in 0 1 2; do
     start_node config "config-$member" "$(get_member_address "$SHARD_COUNT" $member)"
   done
@@ -160,7 +174,7 @@ start_echo() {
 
 start_sampler() {
   is_running "$DIRECTORY/sampler-process" && return 0
-  "$script_directory/multi_host/sample_host.js" </dev/null >>"$log_directory/samples.jsonl" 2>&1 &
+  "$script_directory/multi_host/sample_host.js" "$DIRECTORY" </dev/null >>"$log_directory/samples.jsonl" 2>&1 &
   echo $! >"$DIRECTORY/sampler-process"
 }
 
@@ -173,15 +187,20 @@ record_phase() {
   return $status
 }
 
+# read_metrics HOST PORT: PORT is that of the node's metrics. The certificate names only router hosts.
+read_metrics() {
+  curl --silent --max-time 2 --cacert "$CREDENTIALS/authority.pem" --connect-to "::$1:" \
+    --header @<(echo "Authorization: Bearer $(<"$CREDENTIALS/monitoring-token")") \
+    "https://${router_hosts[0]}:$2/metrics"
+}
+
 # Prints the sum and the count of each latency histogram of this host's nodes, after the node's name.
 read_latency_metrics() {
   local pid_file port
   for pid_file in "$DIRECTORY"/*.pid; do
     is_running "$pid_file" || continue
     port=$(tr '\0' '\n' <"/proc/$(<"$pid_file")/cmdline" | sed -n '/^--metrics-listen$/{n;s/.*://p}')
-    curl --silent --max-time 2 --cacert "$CREDENTIALS/authority.pem" --connect-to ::127.0.0.1: \
-      --header @<(echo "Authorization: Bearer $(<"$CREDENTIALS/monitoring-token")") \
-      "https://${router_hosts[0]}:$port/metrics" |
+    read_metrics 127.0.0.1 "$port" |
       awk -v name="$(basename "$pid_file" .pid)" '/^waybill_[a-z_]*_seconds_(sum|count)/ {
         sub(/shard="[^"]*",?/, "", $1); totals[$1] += $2
       } END { for (metric in totals) printf "%s %s %.6f\n", name, metric, totals[metric] }' || true
@@ -215,7 +234,6 @@ set_up_collection() {
   register_shards
   WAYBILL_URI=$(ROUTER_COUNT=1 print_uri) "$waybill" bench --setup-only \
     --documents $document_count --ranges $range_count
-  write_restore_input
 }
 
 print_status() {
@@ -233,7 +251,7 @@ list_router_hosts() {
 
 # run_generator GENERATOR_INDEX [BENCH_FLAG]...
 run_generator() {
-  WAYBILL_URI=$(print_uri "$(list_router_hosts "$1")") "$waybill" bench --threads 2 \
+  WAYBILL_URI=$(print_uri "$(list_router_hosts "$1")") "$waybill" bench \
     --documents $document_count --history "$DIRECTORY/history" \
     --generator-count ${#generator_hosts[@]} --generator-index "$@"
 }
@@ -241,7 +259,18 @@ run_generator() {
 load_shipments() {
   local index
   index=$(find_host_index "${generator_hosts[@]}") || return 0
-  record_phase load run_generator "$index" --skip-setup --duration 0 --skip-verification
+  record_phase load run_generator "$index" --threads 4 --skip-setup --duration 0 --skip-verification
+}
+
+# A process of its own, because a run's requests give up after two refusals.
+verify_shipments() {
+  local index output_prefix=$log_directory/verification/$host
+  index=$(find_host_index "${generator_hosts[@]}") || return 0
+  # Without it, the generator would take the stored shipments for the expected ones.
+  [[ -e $DIRECTORY/history ]] || { echo "$DIRECTORY/history is missing" >&2 && return 1; }
+  mkdir -p "$(dirname "$output_prefix")"
+  record_phase verification run_generator "$index" --threads 4 --skip-load --duration 0 \
+    --output "$output_prefix.report" >"$output_prefix.txt" 2>&1
 }
 
 # Prints "<node> <pid> <CPU clock ticks> <resident KiB>" for each running node.
@@ -269,20 +298,21 @@ measure_usage() {
 
 # measure_latencies GENERATOR_INDEX [BENCH_FLAG]...
 measure_latencies() {
-  local own_hosts rate=$((SHARD_COUNT * rate_per_shard / ${#generator_hosts[@]})) status=0
+  local own_hosts rate_flags rate=$((SHARD_COUNT * rate_per_shard / ${#generator_hosts[@]})) status=0
   read -ra own_hosts < <(list_router_hosts "$1")
+  read -ra rate_flags < <(awk '$3 == "overload" {
+    printf "--rate-step %d %s --rate-step %d 1 ", $1, $4, $1 + $2 } END { print "" }' "$schedule")
   "$script_directory/echo.js" measure --member-host-count ${#member_hosts[@]} \
-    --start "$start_time" --duration "$duration" "${own_hosts[@]}" | gzip >"$output_prefix.echo.gz" &
+    --start "$start_time" --duration "$duration" "${own_hosts[@]}" >"$output_prefix.echo" &
   rm -f "$DIRECTORY/report.json"
   # The connections cover a stall of about 100 ms of every shard.
-  run_generator "$@" --skip-load --rate $rate --connections $((rate * 8 / 75)) \
+  run_generator "$@" --threads 2 --skip-load --skip-verification \
+    --rate $rate "${rate_flags[@]}" --connections $((rate * 8 / 75)) \
     --max-key-share 0.005 --overload-retries 2 --warmup $warmup_seconds --duration "$duration" \
-    --start-unix-ms $((start_time - warmup_seconds))000 --report-interval 1 \
+    --start-unix-ms $((start_time - warmup_seconds))000 --report-interval 1 --omit-shard-intervals \
     --output "$DIRECTORY/report.json" >"$output_prefix.txt" 2>&1 || status=$?
-  # Each shard's histograms of each second would be most of the file.
   [[ ! -e $DIRECTORY/report.json ]] ||
-    jq --compact-output '.latencies |= with_entries(select(.key | test("_on_.*_from_") | not))' \
-      "$DIRECTORY/report.json" | gzip >"$output_prefix.report.gz"
+    "$script_directory/multi_host/compact_report.js" <"$DIRECTORY/report.json" >"$output_prefix.report"
   sed --in-place '/^{/d; /_from_/d' "$output_prefix.txt"
   wait $!
   return $status
@@ -295,7 +325,10 @@ run_measurement() {
   shift 3
   duration=$(awk '$3 == "end" { print $1 }' "$schedule")
   mkdir -p "$(dirname "$output_prefix")"
-  { echo "# start $start_time" && cat "$schedule"; } >"$output_prefix.schedule"
+  # It does not cover this run's writes.
+  rm -rf "$log_directory/verification"
+  echo "# start $start_time generators ${#generator_hosts[@]} rate $((SHARD_COUNT * rate_per_shard))" |
+    cat - "$schedule" >"$output_prefix.schedule"
   if index=$(find_host_index "${generator_hosts[@]}"); then
     # Only one generator may move ranges.
     ((index > 0)) || set -- "$@" --move-interval-ms "${MOVE_INTERVAL_MS:-0}"
@@ -309,6 +342,30 @@ run_measurement() {
   fi
 }
 
+# sample_log FILE RECORD_COUNT: prints evenly spaced records of each event. The events that
+# multi_host/summarize.js counts are complete.
+sample_log() {
+  awk -v limit="$2" '
+    { event = match($0, /"event":"[a-z_]*"/) ? substr($0, RSTART, RLENGTH) : "" }
+    NR == FNR { ++counts[event]; next }
+    event ~ /election_won|primary_moved|migration_(started|committed)|replacement_/ ||
+      indexes[event]++ % (int(counts[event] / limit) + 1) == 0' "$1" "$1"
+}
+
+# collect_results FILE [RECORD_COUNT]
+collect_results() {
+  local copy_directory log_file
+  copy_directory=$(mktemp --directory)
+  mkdir "$copy_directory/$host"
+  (cd "$log_directory" && find . -maxdepth 2 -type f \( -name "$host.*" -o -name samples.jsonl -o -name phases.txt \) \
+    -exec cp --parents {} "$copy_directory/$host" \;)
+  for log_file in "$log_directory"/*.log; do
+    [[ ! -e $log_file ]] || sample_log "$log_file" "${2:-400}" >"$copy_directory/$host/${log_file##*/}"
+  done
+  nice tar --create --xz --file "$1" --directory "$copy_directory" "$host"
+  rm -r "$copy_directory"
+}
+
 command=${1:-}
 shift || true
 case $command in
@@ -320,10 +377,12 @@ case $command in
   setup) set_up_collection ;;
   load) load_shipments ;;
   run) run_measurement "$@" ;;
+  verify) verify_shipments ;;
+  collect) collect_results "$@" ;;
   uri) print_uri "$@" ;;
   status) print_status "$@" ;;
   *)
-    echo "unknown command '$command'; expected start, setup, load, run, uri or status" >&2
+    echo "unknown command '$command'; expected start, setup, load, run, verify, collect, uri or status" >&2
     exit 2
     ;;
 esac

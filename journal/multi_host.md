@@ -278,6 +278,26 @@ The settings were `cache_bytes=128MiB`, `log_window_bytes=256MiB` and `dead_memb
   where about 670 are allowed.
 - After each failover the balancer moved another shard's primary. Once it moved one and moved it back 0.4 s later.
 
+## The whole peak
+
+**Question.** Does the final design carry 750,000 operations/s for ten minutes on 60 shards, 200 routers and 50,000 ranges, within 85 cores and the latency targets? Under that
+load, does each failure stay within its stall target and lose no write? The quarter cannot answer it: a link there carries four times as many requests, a primary has a quarter of
+the routers, and the earlier election storm appeared only at 60 shards. One host has too few cores.
+
+The smallest cluster is four times the quarter's, with a spare host in each zone: 184 machines and 822 cores, for under half an hour. `steady.txt` runs first, and then `peak_faults.txt`.
+
+What had to change for that size:
+
+| Problem | Change |
+|---|---|
+| A generator kept a histogram per shard, second and kind: 72,000 per thread, an estimated 400 MB | `--omit-shard-intervals` |
+| The results must fit in about 1 MiB per host | Each second's figures are rounded up to milliseconds, and `collect` samples frequent log events |
+| A generator that missed its start had already deleted its history, so its shipments could no longer be checked | It deletes the file just before its first write |
+| Finding a fault's target ran `cluster status`, with about 400 TLS handshakes, in the 3 s before the fault | It reads the metrics of the set's three members |
+| A generator counts a moved range for its former owner, so a stall appeared under other shards too | The summary leaves out the shards that gave a range to a stalled one |
+| The capacity is unknown beforehand, and measuring it would take another run | `--rate-step` offers 1.5, 2.25 and 3 times the peak in one run |
+| The simulated power cut leaves tmpfs intact, so members would take it for a restart of the process | The markers are deleted before the start |
+
 ## Not tried
 
 - Any later commit at 60 shards. [failover_backlog.md](failover_backlog.md) continues this work.

@@ -10,9 +10,15 @@
 #   throttle            limits what that host receives from the primary's host
 #   slow-host           takes a third of each CPU of that member's host, in slices of 5 ms
 #   destroy             kills that host's nodes and deletes their data; they do not return
-#   cut-off-third       separates the member hosts whose index is TARGET modulo 3 from all others
+#   lose-zone           separates the member and spare hosts of zone TARGET, 0 to 2, from all others
+#   recreate            drops, recreates, loads and checks a second collection through all routers,
+#                       at least three times and until the duration has passed
+#   overload            the generators offer TARGET times their rate
 #   backup, mongorestore  run on TOOL_HOST, and are ended after the duration
-#   none, power-loss    only name a period; cut the power by other means, then run `start`
+#   power-loss          only names a period; cut the power of TARGET, "primary" for one primary's
+#                       host or "all" for every member's, by other means, and then run `start`.
+#                       If the host does not reboot, first empty its marker_directory.
+#   none                only names a period. One at offset 0 is the run's baseline.
 #   end                 its offset is the length of the run
 #
 # The network faults need root, tc and the kernel's ifb device, and replace the interface's clsact
@@ -55,12 +61,15 @@ drop_packets() {
   divert_packets "ingress egress" "pfifo limit 0" "$@"
 }
 
-# cut_off_third REMAINDER
-cut_off_third() {
+# lose_zone ZONE_INDEX
+lose_zone() {
   local index peers=("${router_hosts[@]}" "$TOOL_HOST")
-  index=$(find_host_index "${member_hosts[@]}") && ((index % 3 == $1)) || return 0
+  [[ $(get_zone_index) == "$1" ]] || return 0
   for index in "${!member_hosts[@]}"; do
     ((index % 3 == $1)) || peers+=("${member_hosts[index]}")
+  done
+  for index in "${!spare_hosts[@]}"; do
+    ((index % 3 == $1)) || peers+=("${spare_hosts[index]}")
   done
   drop_packets "${peers[@]}"
 }
@@ -81,9 +90,9 @@ hang_disk() {
 withhold_cpu_time() {
   local cpu
   sleep_until "$fault_time"
-  for ((cpu = 0; cpu < $(nproc); cpu++)); do
+  for cpu in $(perl -ne 'print join " ", eval $1 =~ s/-/../gr if /^Cpus_allowed_list:(.*)/' /proc/self/status); do
     # shellcheck disable=SC2016
-    taskset -c $cpu chrt --fifo 1 perl -MTime::HiRes=time,sleep -e '
+    taskset -c "$cpu" chrt --fifo 1 perl -MTime::HiRes=time,sleep -e '
       while ((my $start = time) < $ARGV[0]) { 1 while time < $start + 0.005; sleep 0.01 }' \
       "$repair_time" &
   done
@@ -98,6 +107,8 @@ destroy_host() {
   done
   sleep 1
   for pid_file in "$DIRECTORY"/*.pid; do rm -rf "$pid_file" "${pid_file%.pid}"; done
+  touch "$DIRECTORY/destroyed"
+  sync "$DIRECTORY/destroyed"
 }
 
 # signal_member FAULT NAME
@@ -117,15 +128,25 @@ signal_member() {
   start_nodes
 }
 
+# list_member_roles SET_NAME: prints "<role> <name> <address>" for the set's original members. It asks
+# only them, because `cluster status` of a large cluster can take longer than target_lookup_seconds.
+list_member_roles() {
+  local set_index=${1#shard} member address state follower_count=0
+  [[ $1 != config ]] || set_index=$SHARD_COUNT
+  for member in 0 1 2; do
+    address=$(get_member_address "$set_index" $member)
+    state=$(read_metrics "${address%:*}" $((${address##*:} + http_port_offset)) |
+      sed -n 's/^waybill_member_state{.*state="\([a-z]*\)"} 1$/\1/p') || continue
+    [[ $state != follower ]] || state=follower$((follower_count++))
+    echo "$state $1-$member $address"
+  done
+}
+
 # inject_member_fault FAULT SET/ROLE
 inject_member_fault() {
   local set_name=${2%/*} role=${2#*/} members name address primary_address
   [[ -e $DIRECTORY/$set_name-0 || -e $DIRECTORY/$set_name-1 || -e $DIRECTORY/$set_name-2 ]] || return 0
-  members=$(print_status --json | jq --raw-output --arg prefix "$set_name-" '
-    [.nodes[] | select(.name | startswith($prefix))]
-    | (.[] | select(.state == "primary") | "primary \(.name) \(.address)"),
-      (map(select(.state == "follower")) | to_entries[]
-       | "follower\(.key) \(.value.name) \(.value.address)")')
+  members=$(list_member_roles "$set_name")
   read -r _ name address < <(grep "^$role " <<<"$members")
   read -r _ _ primary_address < <(grep "^primary " <<<"$members")
   [[ ${address%:*} == "$host" ]] || return 0
@@ -135,7 +156,7 @@ inject_member_fault() {
     hang-disk) hang_disk ;;
     slow-host) withhold_cpu_time ;;
     destroy) destroy_host ;;
-    cut-off) drop_packets "${member_hosts[@]}" "${router_hosts[@]}" "$TOOL_HOST" ;;
+    cut-off) drop_packets "${member_hosts[@]}" "${spare_hosts[@]}" "${router_hosts[@]}" "$TOOL_HOST" ;;
     cut-from-routers) drop_packets "${router_hosts[@]}" ;;
     throttle)
       divert_packets ingress "tbf rate $throttled_rate burst 128k latency 100ms" "${primary_address%:*}"
@@ -152,6 +173,23 @@ write_restore_input() {
       const text = require("crypto").randomBytes(1500).toString("base64");
       require("fs").writeSync(1, BSON.serialize({ _id, text }));
     }' >"$DIRECTORY/restore.bson"
+}
+
+# Every round inserts the same keys, so a document that survived the drop is a duplicate. The layouts
+# alternate, so a router that used its old map would write where no later read looks.
+recreate_collection() {
+  local round layout_flags status
+  [[ $host == "$TOOL_HOST" ]] || return 0
+  sleep_until "$fault_time"
+  for ((round = 0; round < 3 || EPOCHSECONDS < repair_time; round++)); do
+    layout_flags=(--hashed --ranges "$SHARD_COUNT")
+    ((round % 2 == 0)) || layout_flags=(--skip-spread --ranges 4)
+    status=0
+    WAYBILL_URI=$(print_uri) "$waybill" bench --collection recreated --documents 5000 "${layout_flags[@]}" \
+      --threads 2 --connections "$ROUTER_COUNT" --rate $((rate_per_shard / 5)) --duration 2 2>&1 |
+      grep -E '^(VIOLATION|error:|waybill bench:|CORRECT|FAILED)| failed: ' || status=$?
+    echo "$((EPOCHSECONDS - start_time)) recreate round $round exit_code=$status"
+  done
 }
 
 # run_tool FAULT
@@ -173,14 +211,16 @@ run_tool() {
 # Reads the schedule from standard input. A fault that fails does not prevent the later ones.
 inject_faults() {
   local offset seconds fault target fault_time repair_time
+  if [[ $host == "$TOOL_HOST" ]] && grep -q mongorestore "$schedule"; then write_restore_input; fi
   while read -r offset seconds fault target; do
     [[ $offset == [0-9]* ]] || continue
     fault_time=$((start_time + offset))
     repair_time=$((fault_time + seconds))
     sleep_until $((fault_time - target_lookup_seconds))
     case $fault in
-      none | power-loss | end) ;;
-      cut-off-third) cut_off_third "$target" ;;
+      none | overload | power-loss | end) ;;
+      lose-zone) lose_zone "$target" ;;
+      recreate) recreate_collection ;;
       backup | mongorestore) run_tool "$fault" ;;
       *) inject_member_fault "$fault" "$target" ;;
     esac </dev/null &

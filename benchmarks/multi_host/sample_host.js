@@ -1,6 +1,7 @@
 #!/usr/bin/env node
 // Prints a HostSample as a line of JSON every two seconds, until it is killed.
-import { readFileSync, readdirSync } from 'node:fs';
+// Usage: sample_host.js DATA_DIRECTORY
+import { readFileSync, readdirSync, statfsSync } from 'node:fs';
 
 /**
  * Cumulative milliseconds.
@@ -8,6 +9,7 @@ import { readFileSync, readdirSync } from 'node:fs';
  * @property {number} time Unix time in milliseconds.
  * @property {number[]} cpu Over all CPUs: user, kernel, idle, waiting for a disk, and stolen.
  * @property {number} disk Time in which the busiest disk had a request.
+ * @property {number} freeMib Free space in DATA_DIRECTORY.
  * @property {Record<string, number[]>} processes By node name, or "generator": the main thread's
  *   user time, kernel time and wait for a CPU, and the CPU time of the other threads.
  */
@@ -55,10 +57,12 @@ function sampleHost() {
     .split('\n')
     .map((line) => Number(line.trim().split(/\s+/)[12]));
   const pids = readdirSync('/proc').filter((name) => /^\d+$/.test(name));
+  const { bavail, bsize } = statfsSync(process.argv[2]);
   return {
     time: Date.now(),
     cpu: [user + nice, system + irq + softIrq, idle, ioWait, stolen],
     disk: Math.max(...diskBusyMs),
+    freeMib: Math.floor((bavail * bsize) / 2 ** 20),
     processes: Object.fromEntries(pids.flatMap(sampleProcess)),
   };
 }

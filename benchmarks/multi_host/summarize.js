@@ -1,12 +1,11 @@
 #!/usr/bin/env node
-// Summarizes one run of multi_host.sh.
+// Summarizes one run of multi_host.sh, and compares it with the targets of the design peak.
 // Usage: summarize.js DIRECTORY NAME [--timeline]
-// DIRECTORY holds a copy of each host's LOG_DIRECTORY. --timeline adds each second's figures, and
+// DIRECTORY holds each host's unpacked results. --timeline adds each second's figures, and
 // the members' elections, warnings and stall records.
 import { readFileSync, readdirSync } from 'node:fs';
 import path from 'node:path';
 import { parseArgs } from 'node:util';
-import { gunzipSync } from 'node:zlib';
 
 import { formatMarkdownTable } from '../results.js';
 
@@ -23,13 +22,13 @@ const files = readdirSync(directory, { recursive: true, encoding: 'utf8' }).map(
   path.join(directory, file),
 );
 
-/** @param {string} suffix */
-const listRunFiles = (suffix) =>
-  files.filter((file) => path.basename(path.dirname(file)) === runName && file.endsWith(suffix));
+/** @type {(suffix: string, name?: string) => string[]} */
+const listRunFiles = (suffix, name = runName) =>
+  files.filter((file) => path.basename(path.dirname(file)) === name && file.endsWith(suffix));
 /** @param {string} file */
 const readLines = (file) => readFileSync(file, 'utf8').split('\n').filter(Boolean);
 /** @param {string} file */
-const readCompressedJson = (file) => JSON.parse(gunzipSync(readFileSync(file)).toString());
+const readJson = (file) => JSON.parse(readFileSync(file, 'utf8'));
 /** @param {number[]} values */
 const getSum = (values) => values.reduce((sum, value) => sum + value, 0);
 /** @param {number} us */
@@ -40,14 +39,14 @@ const listSeconds = (first, end) =>
 /** @type {(name: string, second: number) => string} */
 const getIntervalName = (name, second) => `${name}_from_${String(second).padStart(4, '0')}s`;
 
-const reports = listRunFiles('.report.gz').map(readCompressedJson);
+const reports = listRunFiles('.report').map(readJson);
 /** @type {number[][][]} Round trips in microseconds, by generator and second. */
-const echoes = listRunFiles('.echo.gz').map(readCompressedJson);
+const echoes = listRunFiles('.echo').map(readJson);
 const shardNames = Object.keys(reports[0].max_stall_us)
   .filter((name) => !name.includes('_from_'))
   .sort(new Intl.Collator('en', { numeric: true }).compare);
 const scheduleLines = readLines(listRunFiles('.schedule')[0]);
-const startTime = Number(scheduleLines[0].split(' ')[2]);
+const [startTime, generatorCount, offeredRate] = (scheduleLines[0].match(/\d+/g) ?? []).map(Number);
 const schedule = scheduleLines
   .filter((line) => /^\d/.test(line))
   .map((line) => line.split(/\s+/))
@@ -62,7 +61,7 @@ const duration = schedule[schedule.length - 1].offset;
 const records = files
   .filter((file) => file.endsWith('.log'))
   .flatMap(readLines)
-  .filter((line) => /^\{[^{]*\}$/.test(line))
+  .filter((line) => /^\{(?!.*\{"time").*"\}$/.test(line))
   .map((line) => JSON.parse(line))
   .map((record) => ({ ...record, offset: Date.parse(record.time) / 1000 - startTime }))
   .sort((left, right) => left.offset - right.offset);
@@ -72,8 +71,35 @@ const selectRecords = (first, end, event) =>
   records.filter(
     (record) => record.event === event && record.offset >= first && record.offset < end,
   );
+/** @type {(record: {message: string}, name: string) => string} */
+const getField = ({ message }, name) => message.match(`\\b${name}=(\\S+)`)?.[1] ?? '';
+const setNamesBySpare = new Map(
+  selectRecords(-Infinity, Infinity, 'replacement_started').map((record) => [
+    getField(record, 'spare'),
+    getField(record, 'set'),
+  ]),
+);
 /** @param {{node: string}} record */
-const getSetName = ({ node }) => node.replace(/-\d+$/, '');
+const getSetName = ({ node }) => setNamesBySpare.get(node) ?? node.replace(/-\d+$/, '');
+/** @type {(name: string, group?: any[]) => number} */
+const sumTotals = (name, group = reports) => getSum(group.map(({ totals }) => totals[name] ?? 0));
+/** @type {(name: 'operations' | 'errors', seconds: number[]) => number} */
+const sumSeconds = (name, seconds) =>
+  getSum(reports.flatMap((report) => seconds.map((at) => report[`${name}_by_second`][at] ?? 0)));
+
+/**
+ * Returns the elections other than the balancer's transfers.
+ * @param {number} first
+ * @param {number} end
+ */
+function selectElections(first, end) {
+  return selectRecords(first, end, 'election_won').filter(
+    ({ node, offset }) =>
+      !selectRecords(offset - 1, offset + 1, 'primary_moved').some(
+        (record) => getField(record, 'to') === node,
+      ),
+  );
+}
 
 /**
  * @param {[number, number][]} buckets Latencies and their counts.
@@ -90,7 +116,7 @@ function getQuantile(buckets, quantile) {
  * @param {number[]} seconds
  * @param {number[]} quantiles
  */
-function formatQuantiles(name, seconds, quantiles) {
+function getQuantilesUs(name, seconds, quantiles) {
   /** @type {Map<number, number>} */
   const counts = new Map();
   for (const second of seconds) {
@@ -103,8 +129,12 @@ function formatQuantiles(name, seconds, quantiles) {
     for (const [us, count] of buckets)
       counts.set(Number(us), (counts.get(Number(us)) ?? 0) + count);
   }
-  return quantiles.map((quantile) => formatMs(getQuantile([...counts], quantile))).join(' / ');
+  return quantiles.map((quantile) => getQuantile([...counts], quantile));
 }
+
+/** @type {(name: string, seconds: number[], quantiles: number[]) => string} */
+const formatQuantiles = (name, seconds, quantiles) =>
+  getQuantilesUs(name, seconds, quantiles).map(formatMs).join(' / ');
 
 /**
  * Returns the longest request to any of `shards` that finished in `seconds`.
@@ -140,8 +170,6 @@ function sumCoresByRole() {
 
 function formatTotals() {
   const seconds = listSeconds(0, duration);
-  const sumTotals = (/** @type {string} */ name) =>
-    getSum(reports.map(({ totals }) => totals[name] ?? 0));
   const rate = sumTotals('operations') / duration;
   const cores = sumCoresByRole();
   const totalCores = getSum(Object.values(cores));
@@ -153,12 +181,9 @@ function formatTotals() {
       'Failed requests',
       `${sumTotals('errors')} ${[...new Set(errors.map(([code]) => code))].join(', ')}`,
     ],
-    [
-      'Violations',
-      `${sumTotals('violations')}; ${sumTotals('verified_shipments')} shipments verified`,
-    ],
-    ['Correct generators', String(reports.filter((report) => report.correct).length)],
-    ['Elections', String(selectRecords(0, duration, 'election_won').length)],
+    ['Elections', String(selectElections(0, duration).length)],
+    ['Primaries moved', String(selectRecords(0, duration, 'primary_moved').length)],
+    ['Members replaced', String(selectRecords(0, duration, 'replacement_finished').length)],
     ['Ranges moved', String(selectRecords(0, duration, 'migration_committed').length)],
     [
       'Server cores',
@@ -173,34 +198,176 @@ function formatTotals() {
   return formatMarkdownTable(['Measure', 'Value'], rows);
 }
 
-/** A period lasts until the next one. Its affected shards are those with an election or the target. */
+/**
+ * A period lasts until the next one. Its affected shards are the target and those that changed their
+ * primary. A generator counts a moved range for its former owner, so the other shards exclude those
+ * that gave a range to an affected one.
+ */
+const periods = schedule.slice(0, -1).map((entry) => {
+  const { offset, target } = entry;
+  const end = schedule.find((next) => next.offset > offset)?.offset ?? duration;
+  const affected = new Set([
+    ...shardNames.filter((shard) => target.startsWith(`${shard}/`)),
+    ...selectRecords(offset, end, 'election_won').map(getSetName),
+  ]);
+  const excluded = new Set(affected);
+  for (const move of selectRecords(-60, end, 'migration_started')) {
+    if (affected.has(getField(move, 'recipient'))) excluded.add(getField(move, 'donor'));
+  }
+  const others = shardNames.filter((shard) => !excluded.has(shard));
+  return { ...entry, end, affected: [...affected], others, allSeconds: listSeconds(offset, end) };
+});
+
 function formatPeriods() {
-  const rows = schedule.slice(0, -1).map(({ offset, seconds, fault, target }, index) => {
-    const end = schedule[index + 1].offset;
-    const elections = selectRecords(offset, end, 'election_won');
-    const affected = shardNames.filter(
-      (shard) =>
-        target.startsWith(`${shard}/`) || elections.some((record) => getSetName(record) === shard),
+  const rows = periods.map(({ offset, seconds, fault, target, end, affected, others }) => {
+    const elections = selectElections(offset, end).map(
+      (record) => `${record.node} +${(record.offset - offset).toFixed(2)}`,
     );
-    const others = shardNames.filter((shard) => !affected.includes(shard));
     const faultSeconds = listSeconds(offset, offset + seconds);
     return [
       `${offset}: ${fault} ${target}`,
-      elections
-        .map((record) => `${record.node} +${(record.offset - offset).toFixed(2)}`)
-        .join(', '),
+      elections.length > 4
+        ? `${elections.length}, the last ${elections.at(-1)}`
+        : elections.join(', '),
       ...[faultSeconds, listSeconds(offset + seconds, end)].map((period) =>
         [affected, others].map((shards) => formatMs(getStallUs(shards, period))).join(' / '),
       ),
       ['echo', 'all_reads', 'all_writes']
         .map((name) => formatQuantiles(name, faultSeconds, [0.99]))
         .join(' / '),
+      (sumSeconds('operations', faultSeconds) / seconds).toFixed(0),
+      String(sumSeconds('errors', listSeconds(offset, end))),
     ];
   });
   const header = ['Period', 'Elections, s', 'Longest request, ms: affected / other shards'];
   return formatMarkdownTable(
-    [...header, 'The same after the repair', 'p99, ms: echo / read / write'],
+    [
+      ...header,
+      'The same after the repair',
+      'p99, ms: echo / read / write',
+      'Operations/s',
+      'Failed',
+    ],
     rows,
+  );
+}
+
+/** @typedef {[target: string, result: string, isMet: boolean]} Verdict */
+
+/** @returns {Verdict[]} */
+function judgeAnswers() {
+  const verifications = listRunFiles('.report', 'verification').map(readJson);
+  const correctCounts = [reports, verifications].map(
+    (group) => group.filter((report) => report.correct).length,
+  );
+  const allReports = [...reports, ...verifications];
+  const rounds = listRunFiles('.faults')
+    .flatMap(readLines)
+    .filter((line) => line.includes(' recreate round '));
+  const passedCount = rounds.filter((line) => line.endsWith('exit_code=0')).length;
+  /** @type {Verdict} */
+  const answers = [
+    'No wrong answer or lost write',
+    `${sumTotals('violations', allReports)} violations; of ${generatorCount} generators, ` +
+      `${correctCounts[0]} ran and ${correctCounts[1]} verified correctly; ` +
+      `${sumTotals('verified_shipments', verifications)} shipments verified`,
+    correctCounts.every((count) => count === generatorCount),
+  ];
+  if (!periods.some(({ fault }) => fault === 'recreate')) return [answers];
+  const isMet = rounds.length >= 3 && passedCount === rounds.length;
+  return [
+    answers,
+    ['Drop and recreate', `${passedCount} of ${rounds.length} rounds correct`, isMet],
+  ];
+}
+
+/**
+ * @param {number[]} seconds Without a fault.
+ * @returns {Verdict[]}
+ */
+function judgeBaseline(seconds) {
+  const rate = sumSeconds('operations', seconds) / seconds.length;
+  const errorCount = sumSeconds('errors', seconds);
+  const electionCount = selectElections(0, seconds.length).length;
+  const [echoUs, readUs, writeUs] = ['echo', 'all_reads', 'all_writes'].map(
+    (name) => getQuantilesUs(name, seconds, [0.99])[0],
+  );
+  /** @type {(target: string, us: number, maxUs: number) => Verdict} */
+  const judgeLatency = (target, us, maxUs) => [
+    target,
+    `${formatMs(us)} ms, where ${formatMs(maxUs)} are allowed`,
+    us <= maxUs,
+  ];
+  return [
+    [
+      `No failed request and no election in ${seconds.length} s without a fault`,
+      `${rate.toFixed(0)} of ${offeredRate} operations/s; ${errorCount} failed; ${electionCount} elections`,
+      rate >= 0.99 * offeredRate && errorCount === 0 && electionCount === 0,
+    ],
+    judgeLatency("Read p99 within the echo's plus 10 ms", readUs, echoUs + 10_000),
+    judgeLatency("Write p99 within twice the echo's plus 25 ms", writeUs, 2 * echoUs + 25_000),
+  ];
+}
+
+/** @returns {Verdict} */
+function judgeCores() {
+  const cores = getSum(Object.values(sumCoresByRole()));
+  const maxCores = (85 * offeredRate) / 750_000;
+  return [`At most ${maxCores.toFixed(1)} server cores`, cores.toFixed(1), cores <= maxCores];
+}
+
+/**
+ * Another shard counts as stalled if a request to it took longer than any of the baseline, and than
+ * any echo during the fault.
+ * @param {number[]} baselineSeconds
+ * @returns {Verdict[]}
+ */
+function judgeFailovers(baselineSeconds) {
+  const maxUs = 500_000 + getQuantilesUs('echo', baselineSeconds, [0.99])[0];
+  const baselineUs = getStallUs(shardNames, baselineSeconds);
+  const failures = periods.filter(
+    ({ fault, target, affected }) =>
+      target.endsWith('primary') && fault !== 'slow-host' && affected.length > 0,
+  );
+  return failures.map(({ offset, seconds, fault, target, affected, others, allSeconds }) => {
+    const [stallUs, otherUs] = [affected, others].map((shards) => getStallUs(shards, allSeconds));
+    const [echoUs] = getQuantilesUs('echo', listSeconds(offset, offset + seconds - 1), [1]);
+    const maxOtherUs = Math.max(baselineUs, echoUs);
+    return [
+      `${fault} ${target}: at most ${formatMs(maxUs)} ms, and no other shard`,
+      `${formatMs(stallUs)} ms; ${formatMs(otherUs)} ms on ${others.length} others, where ` +
+        `${formatMs(maxOtherUs)} are allowed; ${sumSeconds('errors', allSeconds)} failed`,
+      stallUs <= maxUs && others.length > 0 && otherUs <= maxOtherUs,
+    ];
+  });
+}
+
+/** @returns {Verdict[]} */
+function judgeZones() {
+  const losses = periods.filter(({ fault }) => fault === 'lose-zone');
+  return losses.map(({ offset, end, target, allSeconds }) => {
+    const stallUs = getStallUs(shardNames, allSeconds);
+    const spareCount = selectRecords(offset, end, 'replacement_started').length;
+    return [
+      `lose-zone ${target}: at most 1,500 ms, and no spare`,
+      `${formatMs(stallUs)} ms; ${spareCount} spares; ${sumSeconds('errors', allSeconds)} failed`,
+      stallUs <= 1_500_000 && spareCount === 0,
+    ];
+  });
+}
+
+function formatTargets() {
+  const baselineSeconds = listSeconds(0, periods[0].seconds);
+  const hasFaults = periods.some(({ fault }) => fault !== 'none');
+  const verdicts = [
+    ...judgeAnswers(),
+    ...judgeBaseline(baselineSeconds),
+    // A node that restarts has no CPU time for the whole run.
+    ...(hasFaults ? [...judgeFailovers(baselineSeconds), ...judgeZones()] : [judgeCores()]),
+  ];
+  return formatMarkdownTable(
+    ['Target', 'Result', 'Verdict'],
+    verdicts.map(([target, result, isMet]) => [target, result, isMet ? 'pass' : 'MISS']),
   );
 }
 
@@ -221,5 +388,5 @@ function formatTimeline() {
   return listSeconds(0, duration).flatMap(formatSecond).join('\n');
 }
 
-console.log(`${formatTotals()}\n\n${formatPeriods()}`);
+console.log([formatTargets(), formatTotals(), formatPeriods()].join('\n\n'));
 if (flags.timeline) console.log(`\n${formatTimeline()}`);

@@ -1,10 +1,9 @@
 #!/usr/bin/env node
 // Shows where the time of one phase of multi_host.sh went: the load, or a run.
 // Usage: time_account.js DIRECTORY NAME
-// DIRECTORY holds a copy of each host's LOG_DIRECTORY. NAME is "load" or the name of a run.
+// DIRECTORY holds a copy of each host's LOG_DIRECTORY. NAME is "load", "verification" or the name of a run.
 import { existsSync, readFileSync, readdirSync } from 'node:fs';
 import path from 'node:path';
-import { gunzipSync } from 'node:zlib';
 
 import { formatMarkdownTable } from '../results.js';
 
@@ -56,6 +55,7 @@ const endTime = isRun ? startTime + parseInt(schedule.at(-1) ?? '') : getQuantil
 function accountHost(host) {
   /** @type {HostSample[]} */
   const samples = readLines(path.join(directory, host, 'samples.jsonl'))
+    .filter((line) => /^\{"time":\d+,[^{]*\{[^{]*\}\}$/.test(line))
     .map((line) => JSON.parse(line))
     .filter(({ time }) => time >= 1000 * startTime && time <= 1000 * endTime);
   const [first, last] = [samples[0], samples[samples.length - 1]];
@@ -98,9 +98,8 @@ function getRole(name) {
 }
 
 function formatFinishTimes() {
-  const seconds = endTimes.map((end) => end - (isRun ? endTime : startTime));
-  const phase = isRun ? 'verification' : 'load';
-  return `Half / 90% / all of the generators finished the ${phase} after ${formatSpread(seconds, 1)} s.`;
+  const seconds = endTimes.map((end) => end - startTime);
+  return `Half / 90% / all of the generators finished after ${formatSpread(seconds, 1)} s.`;
 }
 
 function formatHosts() {
@@ -174,9 +173,9 @@ function formatMeanLatencies() {
 /** Ranks the shards by the time in which routers awaited them, as the generators measured it. */
 function formatSlowShards() {
   const reports = hostNames
-    .map((host) => getRunFile(host, '.report.gz'))
+    .map((host) => getRunFile(host, '.report'))
     .filter(existsSync)
-    .map((file) => JSON.parse(gunzipSync(readFileSync(file)).toString()));
+    .map((file) => JSON.parse(readFileSync(file, 'utf8')));
   const shards = [...primaries].map(([shard, primary]) => {
     const reads = reports.map(({ latencies }) => latencies[`reads_on_${shard}`]);
     const loop = processes.find(({ name }) => name === primary);

@@ -57,6 +57,7 @@ class Benchmark {
   Status create_workers();
   Task<> handle_signals();
   Task<Status> run_phase(Phase phase, std::string_view name);
+  Status remove_history_file();
   Task<Status> prepare_collection();
   void synchronize_sessions();
   Task<Status> run_workload();
@@ -134,6 +135,12 @@ Task<Status> Benchmark::run_phase(Phase phase, std::string_view name) {
   co_return Status();
 }
 
+// Precedes the first write: if the run is interrupted, the file no longer describes the shipments.
+Status Benchmark::remove_history_file() {
+  if (options_.history_path.empty()) return {};
+  return file_system_.remove_path(options_.history_path);
+}
+
 Task<Status> Benchmark::prepare_collection() {
   const bool creates_collection = !options_.skips_setup && !options_.skips_load;
   CO_ASSIGN_OR_RETURN(const bool exists, co_await administrator_.check_collection());
@@ -143,10 +150,7 @@ Task<Status> Benchmark::prepare_collection() {
                          options_.get_namespace());
   }
   CO_ASSIGN_OR_RETURN(const bool has_history, read_history_file(file_system_, workload_));
-  // If this run is interrupted, the file will no longer describe the shipments.
-  if (!options_.history_path.empty()) {
-    CO_RETURN_IF_ERROR(file_system_.remove_path(options_.history_path));
-  }
+  if (!options_.skips_load) CO_RETURN_IF_ERROR(remove_history_file());
   const bool is_sharded = options_.range_count > 0;
   // The balancer would merge the empty ranges before the load fills them.
   bool restarts_balancer = false;
@@ -239,6 +243,7 @@ Task<Status> Benchmark::run_workload() {
     }
   }
   workload_.start_time = runtime_.get_deadline_after(delay);
+  CO_RETURN_IF_ERROR(remove_history_file());
   workload_.measurement_start_time = workload_.start_time + to_duration(options_.warmup_seconds);
   workload_.end_time = workload_.measurement_start_time + to_duration(options_.duration_seconds);
   is_running_workload_ = true;

@@ -105,6 +105,11 @@ void add_load_options(OptionGroup group, Options& options) {
                    "Connections of each thread that connect and log in at the same time");
   group.add_number("--rate", options.rate, 0, 1e8,
                    "Operations per second of this generator, open loop; 0 is a closed loop");
+  group
+      .add_option("--rate-step", options.rate_steps,
+                  "From this measured second on, multiply --rate by the factor; repeatable")
+      ->type_name("SECOND FACTOR")
+      ->default_str("");
   group.add_number("--warmup", options.warmup_seconds, 0, 1e7, "Seconds checked but not measured");
   group.add_number("--duration", options.duration_seconds, 0, 1e7, "Seconds measured");
   group.add_number("--timeout-ms", options.timeout_ms, 1, 86'400'000,
@@ -167,6 +172,9 @@ void register_command(CLI::App& parent, int& exit_code) {
   OptionGroup(command, "Results")
       .add_number("--report-interval", options->report_interval_seconds, 0, 86'400,
                   "Also report latencies and stalls per this many seconds; 0 reports only totals");
+  OptionGroup(command, "Results")
+      .add_flag("--omit-shard-intervals", options->omits_shard_intervals,
+                "Report only each shard's stall per interval, and its latencies only in total");
   command.add_option("--merge", options->merge_paths, "Combine files from --output; run nothing")
       ->check(CLI::ExistingFile)
       ->group("Results");

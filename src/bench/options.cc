@@ -39,7 +39,26 @@ Result<Mix> parse_mix(std::string_view text) {
   return mix;
 }
 
+double Options::get_rate(double measured_seconds) const {
+  double current_factor = 1;
+  for (const auto& [second, factor] : rate_steps) {
+    if (second <= measured_seconds) current_factor = factor;
+  }
+  return rate * current_factor;
+}
+
 Status validate_options(const Options& options) {
+  double previous_second = 0;
+  for (const auto& [second, factor] : options.rate_steps) {
+    const bool is_valid = second >= previous_second && factor >= 0.001 && factor <= 1000;
+    if (options.rate == 0 || !is_valid) {
+      return make_error(ErrorCode::bad_value,
+                        "--rate-step {} {} requires --rate, a second of at least {} and a factor "
+                        "from 0.001 to 1000",
+                        second, factor, previous_second);
+    }
+    previous_second = second;
+  }
   if (options.generator_index >= options.generator_count) {
     return make_error(ErrorCode::bad_value,
                       "--generator-index {} is not below --generator-count {}",

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "base/result.h"
@@ -86,6 +87,8 @@ struct Options {
   std::size_t connection_count = 64;
   std::size_t connect_concurrency = 8;
   double rate = 0;
+  // The measured second from which each factor of `rate` applies, in increasing order.
+  std::vector<std::pair<double, double>> rate_steps;
   double warmup_seconds = 0;
   double duration_seconds = 10;
   std::int64_t move_interval_ms = 0;
@@ -95,10 +98,13 @@ struct Options {
   std::int64_t start_unix_ms = 0;
   std::vector<int> server_pids;
   std::int64_t report_interval_seconds = 0;
+  bool omits_shard_intervals = false;
   std::string output_path;
   std::vector<std::string> merge_paths;
 
   std::string get_namespace() const { return database + "." + collection; }
+  // Returns the open loop's rate at `measured_seconds` after the end of the warm-up.
+  double get_rate(double measured_seconds) const;
 
   // A generator reads and writes only the shipments whose number modulo generator_count is its
   // index, so it knows every write to them. It addresses them by consecutive indexes.

@@ -19,8 +19,9 @@ struct Group {
   bool is_detail;
 };
 
-constexpr std::array<Group, 6> groups = {{
+constexpr std::array<Group, 7> groups = {{
     {"operations_by_second", &Report::operations_by_second, false, true},
+    {"errors_by_second", &Report::errors_by_second, false, true},
     {"max_latency_us_by_second", &Report::max_latency_us_by_second, true, true},
     {"server_cpu_us_by_process", &Report::server_cpu_us_by_process, true, true},
     {"max_stall_us", &Report::max_stall_us, true, false},

@@ -35,6 +35,7 @@ struct Report {
   Numbers totals;
   Numbers errors_by_code;
   Numbers operations_by_second;
+  Numbers errors_by_second;
   std::map<std::string, LatencyHistogram> latencies;
 };
 

@@ -85,7 +85,9 @@ Task<> Worker::process_batches(ShipmentClient& client, Phase phase) {
 
 // Arrivals form a Poisson process.
 MonotonicTime Worker::take_scheduled_time() {
-  const double rate = options_.rate * static_cast<double>(clients_.size()) /
+  const double measured_seconds =
+      to_seconds(next_scheduled_time_ - workload_.measurement_start_time);
+  const double rate = options_.get_rate(measured_seconds) * static_cast<double>(clients_.size()) /
                       static_cast<double>(options_.connection_count);
   const double gap_seconds = -std::log1p(-random_.generate_fraction()) / rate;
   return next_scheduled_time_ += Duration(std::llround(gap_seconds * 1e9));
@@ -159,6 +161,7 @@ void Worker::record_sample(const Sample& sample, const ShipmentClient& client,
   if (second_index >= seconds_.size()) seconds_.resize(second_index + 1);
   Second& second = seconds_[second_index];
   second.max_latency_us = std::max(second.max_latency_us, latency_us);
+  if (!status.ok()) ++second.error_count;
   if (status.ok() && now <= workload_.end_time.load()) {
     ++second.operation_count;
     document_count_ += static_cast<std::int64_t>(client.get_target_count());
@@ -166,9 +169,12 @@ void Worker::record_sample(const Sample& sample, const ShipmentClient& client,
   Interval& interval = get_interval(second_index);
   interval.latencies.select_histogram(sample.operation).record_latency(latency_us);
   if (const auto position = client.get_position(); position && workload_.has_positions()) {
-    ShardInterval& shard = interval.shards[workload_.find_shard(*position)];
-    shard.latencies.select_histogram(sample.operation).record_latency(latency_us);
-    record_stall(sample, *position, to_microseconds(now - sample.send_time), shard);
+    const std::size_t shard_index = workload_.find_shard(*position);
+    Interval& latency_interval = options_.omits_shard_intervals ? intervals_.front() : interval;
+    Latencies& latencies = latency_interval.shards[shard_index].latencies;
+    latencies.select_histogram(sample.operation).record_latency(latency_us);
+    record_stall(sample, *position, to_microseconds(now - sample.send_time),
+                 interval.shards[shard_index]);
   }
 }
 
@@ -212,10 +218,12 @@ Report Worker::make_report() {
     add_latencies("all_writes" + suffix, interval.latencies.writes);
     for (std::size_t index = 0; index < interval.shards.size(); ++index) {
       const ShardInterval& shard = interval.shards[index];
-      if (shard.max_stall_us == 0) continue;
       const std::string name = workload_.layout.shards[index] + suffix;
-      add_latencies("reads_on_" + name, shard.latencies.reads);
-      add_latencies("writes_on_" + name, shard.latencies.writes);
+      if (suffix.empty() || !options_.omits_shard_intervals) {
+        add_latencies("reads_on_" + name, shard.latencies.reads);
+        add_latencies("writes_on_" + name, shard.latencies.writes);
+      }
+      if (shard.max_stall_us == 0) continue;
       report.max_stall_us[name] = std::max(report.max_stall_us[name], shard.max_stall_us);
     }
   };
@@ -228,6 +236,7 @@ Report Worker::make_report() {
   for (std::size_t index = 0; index < seconds_.size(); ++index) {
     report.totals["operations"] += seconds_[index].operation_count;
     report.operations_by_second[std::to_string(index)] = seconds_[index].operation_count;
+    report.errors_by_second[std::to_string(index)] = seconds_[index].error_count;
     report.max_latency_us_by_second[std::to_string(index)] = seconds_[index].max_latency_us;
   }
   report.totals["documents"] = document_count_;

@@ -45,6 +45,7 @@ class Worker {
   };
   struct Second {
     std::int64_t operation_count = 0;
+    std::int64_t error_count = 0;
     std::int64_t max_latency_us = 0;
   };
 
