@@ -226,6 +226,11 @@ void SocketStream::fail_stream(Error error) {
   request_flush();
 }
 
+void SocketStream::request_flush() {
+  if (tls_) tls_->prefetch_state();
+  environment_.loop.request_end_of_turn(*this, has_priority_);
+}
+
 void SocketStream::request_delivery() {
   is_delivery_requested_ = true;
   request_flush();
@@ -362,6 +367,7 @@ void SocketStream::handle_events(std::uint32_t events) {
 
 void SocketStream::prefetch_handler() const {
   if (get_handler() != nullptr) prefetch_bytes(get_handler(), prefetched_handler_bytes);
+  if (tls_) tls_->prefetch_state();
 }
 
 void SocketStream::update_triggering() {

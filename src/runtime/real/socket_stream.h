@@ -51,7 +51,7 @@ class SocketStream final : Pollable, public Stream, public ListHook<SocketStream
   void abort_handshake();
 
  private:
-  void request_flush() override { environment_.loop.request_end_of_turn(*this, has_priority_); }
+  void request_flush() override;
   void request_delivery() override;
   void handle_events(std::uint32_t events) override;
   void handle_end_of_turn() override;

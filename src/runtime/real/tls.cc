@@ -5,6 +5,7 @@
 
 #include <array>
 
+#include "base/prefetch.h"
 #include "runtime/real/tls_records.h"
 
 namespace waybill {
@@ -137,6 +138,10 @@ bool TlsSession::has_buffered_input() const {
 }
 
 bool TlsSession::is_socket_drained() const { return records_ && records_->is_socket_drained(); }
+
+void TlsSession::prefetch_state() const {
+  if (records_) prefetch_bytes(records_.get(), sizeof(TlsRecords));
+}
 
 TlsContext::TlsContext(bool is_mutual)
     : context_(SSL_CTX_new(TLS_method()), SSL_CTX_free), is_mutual_(is_mutual) {}

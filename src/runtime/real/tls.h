@@ -51,6 +51,8 @@ class TlsSession {
   bool has_buffered_input() const;
   // True only if the last read_some has left nothing in the socket.
   bool is_socket_drained() const;
+  // A read or a write will follow.
+  void prefetch_state() const;
 
  private:
   friend class TlsContext;

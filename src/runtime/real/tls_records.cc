@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <cstring>
+#include <vector>
 
 #include "base/bytes.h"
 #include "runtime/real/posix.h"
@@ -43,6 +44,19 @@ char* get_scratch() {
   return scratch.get();
 }
 
+// A context for each connection would have a kilobyte that is rarely in the CPU's cache. Loading it
+// takes longer than expanding the key for each record. See journal/tls_records.md.
+EVP_CIPHER_CTX* get_thread_context(const EVP_CIPHER* cipher) {
+  using Context = std::unique_ptr<EVP_CIPHER_CTX, void (*)(EVP_CIPHER_CTX*)>;
+  thread_local std::vector<std::pair<const EVP_CIPHER*, Context>> contexts;
+  for (const auto& [context_cipher, context] : contexts) {
+    if (context_cipher == cipher) return context.get();
+  }
+  Context context(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free);
+  CHECK(context && EVP_EncryptInit_ex(context.get(), cipher, nullptr, nullptr, nullptr) == 1);
+  return contexts.emplace_back(cipher, std::move(context)).second.get();
+}
+
 unsigned char* to_unsigned(char* bytes) { return reinterpret_cast<unsigned char*>(bytes); }
 const unsigned char* to_unsigned(const char* bytes) {
   return reinterpret_cast<const unsigned char*>(bytes);
@@ -63,14 +77,18 @@ Error make_alert_error(std::string_view alert) {
 }  // namespace
 
 TlsRecords::Protection::Protection(const Parameters& parameters, bool is_sender)
-    : context_(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free),
+    : cipher_(parameters.cipher),
       digest_(parameters.digest),
       secret_(is_sender ? parameters.write_secret : parameters.read_secret) {
-  CHECK(context_ != nullptr && std::cmp_equal(secret_.size(), EVP_MD_get_size(digest_)));
-  install_key(parameters.cipher, is_sender ? 1 : 0);
+  CHECK(std::cmp_equal(secret_.size(), EVP_MD_get_size(digest_)) &&
+        std::cmp_less_equal(EVP_CIPHER_get_key_length(cipher_), key_.size()));
+  derive_key();
 }
 
-TlsRecords::Protection::~Protection() { OPENSSL_cleanse(secret_.data(), secret_.size()); }
+TlsRecords::Protection::~Protection() {
+  OPENSSL_cleanse(secret_.data(), secret_.size());
+  OPENSSL_cleanse(key_.data(), key_.size());
+}
 
 // HKDF-Expand-Label without a context. No output is longer than the digest, so it is one HMAC.
 void TlsRecords::Protection::expand_secret(std::string_view label,
@@ -89,30 +107,27 @@ void TlsRecords::Protection::expand_secret(std::string_view label,
   OPENSSL_cleanse(block.data(), block.size());
 }
 
-// A null `cipher` and an `is_sender` of -1 keep the previous ones.
-void TlsRecords::Protection::install_key(const EVP_CIPHER* cipher, int is_sender) {
-  CHECK(EVP_CipherInit_ex(context_.get(), cipher, nullptr, nullptr, nullptr, is_sender) == 1);
-  std::array<unsigned char, EVP_MAX_KEY_LENGTH> key{};
-  expand_secret("key", std::span(key).first(EVP_CIPHER_CTX_get_key_length(context_.get())));
+void TlsRecords::Protection::derive_key() {
+  expand_secret("key", std::span(key_).first(EVP_CIPHER_get_key_length(cipher_)));
   expand_secret("iv", initial_vector_);
-  CHECK(EVP_CipherInit_ex(context_.get(), nullptr, nullptr, key.data(), nullptr, -1) == 1);
-  OPENSSL_cleanse(key.data(), key.size());
   record_count_ = 0;
 }
 
 void TlsRecords::Protection::update_key() {
   expand_secret("traffic upd", {to_unsigned(secret_.data()), secret_.size()});
-  install_key(nullptr, -1);
+  derive_key();
 }
 
-void TlsRecords::Protection::begin_record(const char* header) {
+EVP_CIPHER_CTX* TlsRecords::Protection::begin_record(const char* header, bool is_sender) {
   std::array nonce = initial_vector_;
   char* counter = reinterpret_cast<char*>(nonce.data()) + nonce.size() - sizeof(record_count_);
   store_little_endian(counter, load_little_endian<std::uint64_t>(counter) ^
                                    boost::endian::native_to_big(record_count_++));
+  EVP_CIPHER_CTX* context = get_thread_context(cipher_);
   int size = 0;
-  CHECK(EVP_CipherInit_ex(context_.get(), nullptr, nullptr, nullptr, nonce.data(), -1) == 1 &&
-        EVP_CipherUpdate(context_.get(), nullptr, &size, to_unsigned(header), header_bytes) == 1);
+  CHECK(EVP_CipherInit_ex(context, nullptr, nullptr, key_.data(), nonce.data(), is_sender) == 1 &&
+        EVP_CipherUpdate(context, nullptr, &size, to_unsigned(header), header_bytes) == 1);
+  return context;
 }
 
 char* TlsRecords::Protection::seal_record(ContentType type, std::string_view content,
@@ -122,28 +137,28 @@ char* TlsRecords::Protection::seal_record(ContentType type, std::string_view con
   store_little_endian(
       target + header_prefix.size(),
       boost::endian::native_to_big(static_cast<std::uint16_t>(plain_bytes + tag_bytes)));
-  begin_record(target);
+  EVP_CIPHER_CTX* context = begin_record(target, /*is_sender=*/true);
   // One pass of the cipher over a copy takes less time than a second call for the type.
   unsigned char* body = to_unsigned(target + header_bytes);
   std::memcpy(body, content.data(), content.size());
   body[content.size()] = static_cast<unsigned char>(type);
   unsigned char* tag = body + plain_bytes;
   int size = 0;
-  CHECK(EVP_EncryptUpdate(context_.get(), body, &size, body, plain_bytes) == 1 &&
-        EVP_EncryptFinal_ex(context_.get(), tag, &size) == 1 &&
-        EVP_CIPHER_CTX_ctrl(context_.get(), EVP_CTRL_AEAD_GET_TAG, tag_bytes, tag) == 1);
+  CHECK(EVP_EncryptUpdate(context, body, &size, body, plain_bytes) == 1 &&
+        EVP_EncryptFinal_ex(context, tag, &size) == 1 &&
+        EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_GET_TAG, tag_bytes, tag) == 1);
   return target + header_bytes + plain_bytes + tag_bytes;
 }
 
 bool TlsRecords::Protection::open_record(std::span<char> record) {
-  begin_record(record.data());
+  EVP_CIPHER_CTX* context = begin_record(record.data(), /*is_sender=*/false);
   unsigned char* body = to_unsigned(record.data() + header_bytes);
   const auto plain_bytes = static_cast<int>(record.size() - header_bytes - tag_bytes);
   unsigned char* tag = body + plain_bytes;
   int size = 0;
-  return EVP_DecryptUpdate(context_.get(), body, &size, body, plain_bytes) == 1 &&
-         EVP_CIPHER_CTX_ctrl(context_.get(), EVP_CTRL_AEAD_SET_TAG, tag_bytes, tag) == 1 &&
-         EVP_DecryptFinal_ex(context_.get(), tag, &size) == 1;
+  return EVP_DecryptUpdate(context, body, &size, body, plain_bytes) == 1 &&
+         EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_SET_TAG, tag_bytes, tag) == 1 &&
+         EVP_DecryptFinal_ex(context, tag, &size) == 1;
 }
 
 TlsRecords::TlsRecords(int socket, const Parameters& parameters)

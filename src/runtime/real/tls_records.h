@@ -63,12 +63,14 @@ class TlsRecords {
     std::uint64_t get_record_count() const { return record_count_; }
 
    private:
-    void install_key(const evp_cipher_st* cipher, int is_sender);
-    void begin_record(const char* header);
+    void derive_key();
+    // Returns the thread's context of the cipher, which is ready for the record's body.
+    evp_cipher_ctx_st* begin_record(const char* header, bool is_sender);
     void expand_secret(std::string_view label, std::span<unsigned char> output) const;
 
-    std::unique_ptr<evp_cipher_ctx_st, void (*)(evp_cipher_ctx_st*)> context_;
+    const evp_cipher_st* cipher_;
     std::uint64_t record_count_ = 0;
+    std::array<unsigned char, 32> key_{};
     std::array<unsigned char, 12> initial_vector_{};
     const evp_md_st* digest_;
     std::string secret_;
