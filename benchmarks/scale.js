@@ -55,11 +55,15 @@ const cluster = new ScaleCluster({
   ...experiment.defaults,
   ...Object.fromEntries(Object.entries(values).map(([name, value]) => [name, Number(value)])),
 });
+/** @type {Promise<void> | undefined} */
+let destruction;
+// After a signal, the experiment fails while its cluster is being destroyed.
+const destroyCluster = () => (destruction ??= cluster.destroy());
 for (const signal of ['SIGINT', 'SIGTERM']) {
-  process.once(signal, () => cluster.destroy().finally(() => process.exit(1)));
+  process.once(signal, () => destroyCluster().finally(() => process.exit(1)));
 }
 try {
   await experiment.run(cluster);
 } finally {
-  await cluster.destroy();
+  await destroyCluster();
 }

@@ -66,9 +66,10 @@ Status PosixFileSystem::rename_path(const std::string& source, const std::string
 
 Status PosixFileSystem::remove_path(const std::string& path) {
   std::error_code error;
+  // A missing `path` is no error, but an entry that another process removes meanwhile is.
   do {
     std::filesystem::remove_all(path, error);
-  } while (wait_for_descriptor(error.value()));
+  } while (error == std::errc::no_such_file_or_directory || wait_for_descriptor(error.value()));
   if (!error) return {};
   // remove_all stops at the first file that it cannot remove. The others still free their space.
   std::error_code ignored_error;
