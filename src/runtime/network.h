@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -40,6 +41,10 @@ class StreamHandler {
   virtual std::size_t handle_data(std::string_view data) = 0;
   // The connection failed or the peer closed it. No callback follows.
   virtual void handle_close(const Error& error) = 0;
+  // The input has ended, but the peer may have closed only its own direction and still await
+  // output. To defer handle_close, pause the stream and return a deadline: it then follows when
+  // reading resumes, or at that deadline. Must not destroy the stream.
+  virtual std::optional<MonotonicTime> defer_close() { return std::nullopt; }
   // All output so far has been passed to the kernel.
   virtual void handle_drain() {}
   // Input is about to be received, which takes longer than loading the memory that it will use.
@@ -146,6 +151,7 @@ class Stream {
     return handler_->refuse_plain_text(input);
   }
   void deliver_close(const Error& error) { handler_->handle_close(error); }
+  std::optional<MonotonicTime> deliver_input_end() { return handler_->defer_close(); }
   bool deliver_drain();
 
   // Returns where to receive the rest of the input that reserve_input announced, if any.

@@ -22,6 +22,9 @@ constexpr Duration over_limit_timeout = 1s;
 // How long after its login or a contended write a connection's stream remains bulk. The connections
 // of a deploy also send their first requests at once.
 constexpr Duration promotion_delay = 1s;
+// How long after its arrival a request survives the end of its client's input. A client that has
+// closed only its own direction looks like one that has given up, but the latter waits first.
+constexpr Duration half_close_timeout = 100ms;
 
 std::unique_ptr<CommandRunner> take_runner(Services& services) {
   if (services.idle_runners.empty()) return std::make_unique<CommandRunner>(services);
@@ -308,6 +311,7 @@ std::size_t Connection::handle_data(std::string_view data) {
     if (is_busy() || !partial_request_time_) state_.changed.notify_one();
     if (has_request_) {
       partial_request_time_.reset();
+      request_time_ = services_.runtime.get_scheduler().get_recent_time();
     } else if (!partial_request_time_) {
       partial_request_time_ = services_.runtime.get_monotonic_time();
     }
@@ -341,6 +345,18 @@ void Connection::handle_close(const Error& /*error*/) {
   if (command != nullptr && command->expects_reply)
     command->interrupt("its client's disconnection");
   state_.changed.notify_one();
+}
+
+std::optional<MonotonicTime> Connection::defer_close() {
+  const MonotonicTime deadline = request_time_ + half_close_timeout;
+  // On a saturated router, the request has waited in its socket before request_time_.
+  if (!has_request_ || services_.runtime.get_monotonic_time() >= deadline ||
+      services_.runtime.get_network().get_input_delay() > Duration()) {
+    return std::nullopt;
+  }
+  has_paused_stream_ = true;
+  stream_->pause_reading();
+  return deadline;
 }
 
 void Connection::prefetch_state() const {

@@ -30,6 +30,7 @@ class Connection final : public ListHook<>,
  private:
   std::size_t handle_data(std::string_view data) override;
   void handle_close(const Error& error) override;
+  std::optional<MonotonicTime> defer_close() override;
   void handle_drain() override;
   void prefetch_state() const override;
   std::string refuse_plain_text(std::string_view input) override;

@@ -226,6 +226,24 @@ void SocketStream::fail_stream(Error error) {
   request_flush();
 }
 
+void SocketStream::end_input(Error error) {
+  const std::optional<MonotonicTime> deadline =
+      std::exchange(has_input_ended_, true) ? std::nullopt : deliver_input_end();
+  if (!deadline) {
+    if (!is_internal_) std::ignore = send_output(large_transfer_bytes);
+    return fail_stream(std::move(error));
+  }
+  CHECK(is_paused());
+  is_input_blocked_ = may_have_input_ = true;
+  request_flush();
+  setup_tasks_.spawn(fail_at_deadline(*deadline, std::move(error)), WorkClass::point);
+}
+
+Task<> SocketStream::fail_at_deadline(MonotonicTime deadline, Error error) {
+  co_await sleep_until(environment_.runtime, deadline);
+  if (socket_.is_open()) end_input(std::move(error));
+}
+
 void SocketStream::request_flush() {
   if (tls_) tls_->prefetch_state();
   environment_.loop.request_end_of_turn(*this, has_priority_);
@@ -290,7 +308,7 @@ bool SocketStream::receive_some_input() {
     if (!is_internal_) buffer = buffer.first(std::min(buffer.size(), large_transfer_bytes));
     Result<std::size_t> count = read_some(buffer);
     if (!count.ok()) {
-      fail_stream(std::move(count).error());
+      end_input(std::move(count).error());
       return false;
     }
     // The end of the input follows the last data without an event of its own.

@@ -69,6 +69,9 @@ class SocketStream final : Pollable, public Stream, public ListHook<SocketStream
   void update_triggering();
   // Closes the socket now and reports `error` to the handler at the end of the turn.
   void fail_stream(Error error);
+  // Fails the stream after a failed read, at once unless the handler defers that.
+  void end_input(Error error);
+  Task<> fail_at_deadline(MonotonicTime deadline, Error error);
 
   // Each returns the number of bytes transferred, which is 0 if the call would block.
   Result<std::size_t> read_some(std::span<char> buffer);
@@ -77,7 +80,7 @@ class SocketStream final : Pollable, public Stream, public ListHook<SocketStream
   Result<std::size_t> check_sent_count(ssize_t count) const;
   // Input that TLS has taken from the socket, and that epoll therefore does not report.
   bool has_buffered_input() const { return tls_ && tls_->has_buffered_input(); }
-  // Each returns false if the stream has failed or the handler has destroyed it.
+  // Each returns false if the input has ended or the handler has destroyed the stream.
   bool receive_input();
   bool receive_some_input();
   // Stops after about `max_bytes`.
@@ -108,6 +111,7 @@ class SocketStream final : Pollable, public Stream, public ListHook<SocketStream
   // The socket may have input for which epoll has no further edge.
   bool may_have_input_ = false;
   bool has_peer_closed_ = false;
+  bool has_input_ended_ = false;
   // The last input was large, so the next one probably continues a large message.
   bool has_large_input_ = false;
   // handle_end_of_turn must read.
