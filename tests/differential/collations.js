@@ -70,14 +70,10 @@ export class CollatedCommands {
     const list = ['updates', 'deletes', 'indexes'].find((name) => fields[name]);
     if (list) fields[list] = fields[list].map(this.#addCollation, this);
     const hasOption = !list && command.name !== 'insert';
-    const mergesStrings = command.mergesNumbers || command.hasTies;
+    const finalFields = hasOption ? this.#addCollation(fields) : fields;
+    const collation = finalFields.collation ?? (this.isDefault ? this.collation : simple);
     // `_id_` then has entries, so it is one of the indexes whose errors can come in any order.
     const isIndexBuild = command.isIndexBuild || this.isDefault;
-    return {
-      ...command,
-      isIndexBuild,
-      mergesStrings,
-      fields: hasOption ? this.#addCollation(fields) : fields,
-    };
+    return { ...command, isIndexBuild, collation, fields: finalFields };
   }
 }

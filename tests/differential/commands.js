@@ -33,7 +33,9 @@ import {
  * @property {boolean} [isWrite] The collections are compared afterwards.
  * @property {boolean} [isUnordered] The order of the results is unspecified.
  * @property {boolean} [mergesNumbers] A result can stand for any of several equal numbers.
- * @property {boolean} [mergesStrings] The same for strings that differ only in their case.
+ * @property {string[]} [tiedFields] The fields of a result, or `values` of a distinct, that can hold
+ *   any of several strings that are equal under `collation`.
+ * @property {Document} [collation] The one that applies to the command, from any source.
  * @property {boolean} [roundsNumbers] MongoDB's sliding windows subtract, which leaves errors.
  * @property {boolean} [hasTies] The results can be any of those with equal sort keys.
  * @property {boolean} [sortsFields] The order of fields is ignored. In MongoDB, a field that one
@@ -74,8 +76,9 @@ function generateTiedSort(random) {
     filter,
     sort: { [field]: random.choose([1, -1]) },
     limit: random.drawInteger(4),
+    projection: { _id: 0, [field]: 1 },
   };
-  return { name: 'find', fields: { ...fields, projection: { _id: 0, [field]: 1 } }, hasTies: true };
+  return { name: 'find', fields, hasTies: true, tiedFields: [field] };
 }
 
 /**
@@ -99,7 +102,8 @@ function generateSummary(random) {
     const window = { ...random.maybe(20, { skip: 2 }), ...random.maybe(20, { limit: 3 }) };
     return { name: 'count', fields: { query, ...window } };
   }
-  return { name: 'distinct', fields: { key: generatePath(random), query }, mergesNumbers: true };
+  const fields = { key: generatePath(random), query };
+  return { name: 'distinct', fields, mergesNumbers: true, tiedFields: ['values'] };
 }
 
 /** @param {Random} random */
@@ -158,8 +162,12 @@ function generateAggregate(random) {
     () => ({
       stages: [...streaming, { $sample: { size: random.choose([1, 5]) } }, { $count: 'n' }],
     }),
-    () => ({ stages: [...streaming, generateGroup(random, anyOrder)], ...grouped }),
-    () => ({ stages: [...streaming, countSet, { $unwind: '$s' }], ...grouped }),
+    () => ({
+      stages: [...streaming, generateGroup(random, anyOrder)],
+      ...grouped,
+      tiedFields: ['_id', 'x', 'y'],
+    }),
+    () => ({ stages: [...streaming, countSet, { $unwind: '$s' }], ...grouped, tiedFields: ['s'] }),
     () => ({ stages: [sort, generateGroup(random, ['$first', '$last', '$push'])], ...grouped }),
   );
   const pipeline = [...random.repeat(0, 1, () => ({ $match: generateFilter(random) })), ...stages];

@@ -6,8 +6,35 @@
 const comparedFields = ['n', 'nModified', 'upserted', 'lastErrorObject', 'value', 'values'];
 
 /**
+ * Gives the generated strings that are equal under `collation` the same text.
  * @param {Decoded} value
- * @param {{mergesNumbers?: boolean, mergesStrings?: boolean, roundsNumbers?: boolean, sortsFields?: boolean}} [options]
+ * @param {import('mongodb').Document} collation
+ * @returns {Decoded}
+ */
+function normalizeStrings(value, collation) {
+  if (Array.isArray(value)) return value.map((item) => normalizeStrings(item, collation));
+  if (value instanceof Map)
+    return new Map([...value].map(([name, item]) => [name, normalizeStrings(item, collation)]));
+  if (!value.startsWith('string:')) return value;
+  return (collation.strength < 3 ? value.toLowerCase() : value).replaceAll('\\u0000', '');
+}
+
+/**
+ * @param {Map<string, Decoded>} document
+ * @param {Tolerances} tolerances
+ * @returns {Map<string, Decoded>}
+ */
+function normalizeTiedFields(document, { tiedFields, collation }) {
+  if (!collation || collation.locale === 'simple') return document;
+  const result = new Map(document);
+  for (const name of tiedFields ?? [])
+    if (result.has(name)) result.set(name, normalizeStrings(result.get(name), collation));
+  return result;
+}
+
+/**
+ * @param {Decoded} value
+ * @param {{mergesNumbers?: boolean, roundsNumbers?: boolean, sortsFields?: boolean}} [options]
  * @returns {string}
  */
 export function formatValue(value, options = {}) {
@@ -17,8 +44,6 @@ export function formatValue(value, options = {}) {
     const fields = [...value].map(([name, item]) => `${name}: ${formatValue(item, options)}`);
     return `{${(options.sortsFields ? fields.sort() : fields).join(', ')}}`;
   }
-  if (options.mergesStrings && value.startsWith('string:'))
-    return value.toLowerCase().replaceAll('\\u0000', '');
   const number = options.mergesNumbers && /^(?:int|long|double|decimal):(.*)/.exec(value);
   if (number && options.roundsNumbers) return `number:${Number(Number(number[1]).toFixed(5)) + 0}`;
   return number ? `number:${(Number(number[1]) + 0).toPrecision(14)}` : value;
@@ -64,7 +89,9 @@ function describeReply(reply, tolerances) {
   }
   /** @type {Decoded[]} */
   const documents = reply.get('documents') ?? [];
-  const results = documents.map((document) => formatValue(document, options));
+  const results = documents.map((document) =>
+    formatValue(normalizeTiedFields(document, tolerances), options),
+  );
   return [...lines, ...(tolerances.isUnordered ? results.sort() : results)].join('\n');
 }
 
@@ -76,7 +103,9 @@ function describeReply(reply, tolerances) {
  */
 export function describeDifference(actual, expected, tolerances) {
   const replies = [actual, expected];
-  const texts = replies.map((reply) => describeReply(reply, tolerances));
+  const texts = replies.map((reply) =>
+    describeReply(normalizeTiedFields(reply, tolerances), tolerances),
+  );
   if (texts[0] === texts[1]) return null;
   const sides = ['Waybill', 'MongoDB'].map((server, side) => {
     const otherLines = texts[1 - side].split('\n');

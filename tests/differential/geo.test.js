@@ -210,6 +210,69 @@ test('regions and distances select the same documents, with and without an index
   }
 });
 
+/** Returns the haversine distance in radians. */
+function computeDistance(from, to) {
+  const [[x1, y1], [x2, y2]] = [from, to].map((position) => position.map(toRadians));
+  const { sin, cos } = Math;
+  const haversine = sin((y2 - y1) / 2) ** 2 + cos(y1) * cos(y2) * sin((x2 - x1) / 2) ** 2;
+  return 2 * Math.asin(Math.sqrt(haversine));
+}
+
+// MongoDB answers from a 2dsphere index, because its 2d index misses points; see the next test.
+test('$nearSphere on a 2d index orders points by their spherical distance', async () => {
+  for (let seed = 0; seed < seedCount; seed++) {
+    const shapes = new Shapes(seed);
+    const collections = getCollections(`planar${seed}`);
+    await createShardedCollection(client, collections[0].namespace, { _id: 'hashed' });
+    const documents = Array.from({ length: 100 }, (_, _id) => ({
+      _id,
+      place: shapes.generatePosition(),
+    }));
+    for (const [index, collection] of collections.entries()) {
+      await collection.insertMany(documents);
+      await collection.createIndex({ place: ['2d', '2dsphere'][index] });
+    }
+    for (let step = 0; step < 30; step++) {
+      const center = shapes.generatePosition();
+      const drawDistance = () => toRadians(shapes.degrees * shapes.drawFraction());
+      const bounds = {
+        ...shapes.random.maybe(30, { $minDistance: drawDistance() / 3 }),
+        ...shapes.random.maybe(50, { $maxDistance: 2 * drawDistance() }),
+      };
+      const { $minDistance = 0, $maxDistance = Infinity } = bounds;
+      const limit = shapes.random.choose([1, 5, 1000]);
+      const filter = { place: { $nearSphere: center, ...bounds } };
+      const ids = await compareResults(collections, filter, (collection) =>
+        collection
+          .find(filter, { limit })
+          .map(({ _id }) => _id)
+          .toArray(),
+      );
+      const expectedIds = documents
+        .map(({ _id, place }) => ({ _id, distance: computeDistance(center, place) }))
+        .filter(({ distance }) => distance >= $minDistance && distance <= $maxDistance)
+        .sort((left, right) => left.distance - right.distance)
+        .slice(0, limit)
+        .map(({ _id }) => _id);
+      assert.deepEqual(ids, expectedIds, inspect(filter, { depth: 9 }));
+    }
+  }
+});
+
+test('only MongoDB omits the points of a 2d index beyond the 180th meridian', async () => {
+  const results = [];
+  for (const collection of getCollections('meridian')) {
+    await collection.insertMany([
+      { _id: '22 km', place: [-179.9, 0] },
+      { _id: '100 km', place: [179, 0] },
+    ]);
+    await collection.createIndex({ place: '2d' });
+    const cursor = collection.find({ place: { $nearSphere: [179.9, 0] } });
+    results.push(await cursor.map(({ _id }) => _id).toArray());
+  }
+  assert.deepEqual(results, [['22 km', '100 km'], ['100 km']]);
+});
+
 test('legacy points, writes and malformed input are treated alike', async () => {
   const collections = getCollections('couriers');
   const point = { type: 'Point', coordinates: [1, 1] };

@@ -160,6 +160,10 @@ export function generateReport(random, collection) {
     () => [generatePage()[0], { $project: { x: generateSafeExpression(random) } }, { $limit: 3 }],
   );
   const pipeline = [...random.repeat(0, 1, generateMatch), ...stages];
-  const tolerances = { isUnordered: true, mergesNumbers: true, sortsFields: true };
+  const hasGroups = stages.some(
+    (/** @type {Document} */ stage) => stage.$group ?? stage.$bucketAuto,
+  );
+  const tiedFields = hasGroups ? ['_id'] : ['buckets'];
+  const tolerances = { isUnordered: true, mergesNumbers: true, sortsFields: true, tiedFields };
   return { name: 'aggregate', fields: { pipeline, cursor: {} }, ...tolerances };
 }
