@@ -33,3 +33,9 @@ The predicate depends on the index's fields, weights and language. The router re
 Reading them on the shard would save that request, but the router evaluates stages too.
 
 Documents have no metadata, and adding it would touch every stage. So a rewrite of the pipeline keeps the score in a hidden field, and hides that from `$$ROOT`.
+
+## `$nearSphere` on a `2d` index
+
+A random comparison with MongoDB 7.0 once differed in 42 of 3,136 operations near the 180th meridian. A second one compared both servers with a haversine distance over all documents,
+in 7 areas with 300 queries each. Waybill agreed in all 2,100 on a `2d` index and all 2,100 on a `2dsphere` index, and so did MongoDB on `2dsphere`. On `2d`, MongoDB differed in 318, all in the four areas that the meridian crosses.
+With points at longitudes -179.9 and 179, its `$nearSphere` from 179.9 returns only the farther one, even without a limit, while its `$centerSphere` without an index finds the nearer. Waybill was left unchanged.

@@ -39,3 +39,16 @@ send, as records keyed by the group. The merge then combines neighboring records
 | **Files without names on the router** | Chosen. A crash leaves nothing to clean up, and one quota covers all queries. |
 
 A sort of all 100,000 shipments used half of MongoDB's CPU time, but 977 ms of wall time against 404 on the busy host: one router sorts what MongoDB's shards sort in parallel.
+
+## A group on the shard key
+
+The router merged every group, so a million tracking numbers cost it a hash table of a million entries, or a spill. A scan in key order meets the documents of one shard key consecutively, but a batch can end among them.
+
+| Option | Assessment |
+|---|---|
+| End a batch only between two shard keys | One frequent key makes a batch unbounded. Not built. |
+| Keep the open group on the shard between batches | That state would have to survive moves and failovers. Not built. |
+| Hold back the current key's documents, and run a whole `$group` on them | Saves one merge for each group, but the results of a call then have no bound. Not built. |
+| **Finish the states of a batch's inner keys on the shard, and send those of its first and last key as before** | Chosen. |
+
+Sending a state is always correct. So a shard of an earlier release, a plan with an index, and a key with too many groups need no other mechanism, and the feature needs no cluster version.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "query/aggregation/bucket_stages.h"
+#include "query/aggregation/finished_group_stages.h"
 #include "query/aggregation/stage.h"
 #include "query/aggregation/stage_list.h"
 #include "query/aggregation/transformation.h"
@@ -55,7 +56,8 @@ Result<StagePointer> parse_stage(std::span<const Field> stages, const QueryConte
                                  const StageResources& resources) {
   const Field& stage = stages.front();
   const std::string_view name = stage.name;
-  if (name == "$group" || name == partial_group_stage || name == merge_groups_stage) {
+  if (name == "$group" || name == partial_group_stage || name == merge_groups_stage ||
+      name == finish_group_stage) {
     return parse_group_stage(stage, context, resources);
   }
   if (name == "$bucketAuto") return parse_bucket_auto_stage(stage.value, context, resources);
@@ -69,6 +71,7 @@ Result<StagePointer> parse_stage(std::span<const Field> stages, const QueryConte
   }
   ASSIGN_OR_RETURN(StagePointer streaming, parse_streaming_stage(stage, context));
   if (streaming) return streaming;
+  if (StagePointer generated = make_finished_group_stage(name)) return generated;
   return make_unknown_stage_error(name);
 }
 
@@ -139,6 +142,7 @@ Result<Pipeline> Pipeline::compile(DocumentView stages, const QueryContext& cont
   for (std::span remaining(fields); !remaining.empty(); remaining = remaining.subspan(1)) {
     ASSIGN_OR_RETURN(parsed.emplace_back(), parse_stage(remaining, context, resources));
   }
+  RETURN_IF_ERROR(connect_finished_group_stages(fields, parsed));
   defer_transformations(fields, parsed);
   parsed.push_back(std::make_unique<OutputStage>(resources.memory_limit_bytes));
   Pipeline pipeline(std::move(parsed));

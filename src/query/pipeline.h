@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -30,7 +31,8 @@ class Pipeline {
   ~Pipeline();
 
   Status push(DocumentView document, std::vector<std::string>& output);
-  // Ends the input and flushes the blocking stages ($group, $sort, $count, $sample). Call it once.
+  // Ends the input and flushes the blocking stages ($group, $sort, $count, $sample). A push
+  // may follow only in PipelinePlan::shard_stages that end with a $group.
   Status finish(std::vector<std::string>& output);
   // The steps of finish(), for a caller that must be able to stop between them. No push may follow.
   // Each passes one held document on, with its own WorkBudget. Requires holds_documents().
@@ -79,6 +81,10 @@ struct PipelinePlan {
 // Validates `stages` and splits them. Stages that produce input ($collStats, $currentOp) are the
 // caller's to remove first; other unsupported stages are refused by name.
 Result<PipelinePlan> split_pipeline(DocumentView stages, const QueryContext& context = {});
+
+// Divides the valid `stages`, without aliases, that follow a scan. Shards run those that treat each
+// document by itself, then the first half of the next stage if it has one.
+PipelinePlan divide_stages(std::span<const Field> stages);
 
 // Returns the plan that runs the valid `stages` and then `plan`, whose projection must be valid in
 // a $project.

@@ -61,44 +61,6 @@ std::string make_needed_projection(std::span<const Field> stages) {
   return projection.finish();
 }
 
-// Divides the stages that follow the scan. Shards run those that treat each document by itself,
-// then the first half of the next stage if it has one.
-void divide_stages(std::span<const Field> stages, PipelinePlan& plan) {
-  const auto boundary = std::ranges::find_if_not(stages, [](const Field& stage) {
-    return stage.name == "$match" || stage.name == "$unwind" ||
-           stage.name == distinct_values_stage || stage.name == text::set_score_stage ||
-           is_transformation_stage(stage.name);
-  });
-  std::vector<Field> shard_stages(stages.begin(), boundary);
-  std::vector<Field> router_stages(boundary, stages.end());
-  const std::ptrdiff_t deferred_count = count_deferred_stages(shard_stages, router_stages);
-  shard_stages.erase(shard_stages.end() - deferred_count, shard_stages.end());
-  Value limit;
-  if (!router_stages.empty()) {
-    Field& first = router_stages.front();
-    const bool is_sort = first.name == "$sort";
-    if (first.name == "$group" || first.name == "$sample") {
-      const bool is_group = first.name == "$group";
-      shard_stages.push_back({is_group ? partial_group_stage : partial_sample_stage, first.value});
-      first.name = is_group ? merge_groups_stage : merge_samples_stage;
-    } else if (const auto count =
-                   get_needed_count(std::span(router_stages).subspan(is_sort ? 1 : 0))) {
-      limit = Value::make_int64(*count);
-      if (is_sort) shard_stages.push_back(first);
-      shard_stages.push_back({"$limit", limit});
-    }
-  }
-  router_stages.insert(router_stages.begin(), boundary - deferred_count, boundary);
-  const std::string projection = make_needed_projection(router_stages);
-  if (shard_stages.empty()) {
-    plan.projection = projection;
-  } else if (!projection.empty() && shard_stages.back().name != "$project") {
-    shard_stages.push_back({"$project", DocumentView(projection).as_value()});
-  }
-  plan.shard_stages = encode_stages(shard_stages);
-  plan.router_stages = encode_stages(router_stages);
-}
-
 // Requires valid stages without aliases.
 PipelinePlan plan_stages(std::span<const Field> stages) {
   PipelinePlan plan;
@@ -112,7 +74,9 @@ PipelinePlan plan_stages(std::span<const Field> stages) {
   }
   plan.limit = get_needed_count(stages);
   if (plan.sort.empty() && !plan.limit) {
-    divide_stages(stages, plan);
+    std::string filter = std::move(plan.filter);
+    plan = divide_stages(stages);
+    plan.filter = std::move(filter);
   } else {
     plan.projection = make_needed_projection(stages);
     plan.router_stages = encode_stages(stages);
@@ -151,6 +115,44 @@ Status append_undivided_stages(const PipelinePlan& plan, std::vector<Field>& sta
 }
 
 }  // namespace
+
+PipelinePlan divide_stages(std::span<const Field> stages) {
+  PipelinePlan plan;
+  const auto boundary = std::ranges::find_if_not(stages, [](const Field& stage) {
+    return stage.name == "$match" || stage.name == "$unwind" ||
+           stage.name == distinct_values_stage || stage.name == text::set_score_stage ||
+           is_transformation_stage(stage.name);
+  });
+  std::vector<Field> shard_stages(stages.begin(), boundary);
+  std::vector<Field> router_stages(boundary, stages.end());
+  const std::ptrdiff_t deferred_count = count_deferred_stages(shard_stages, router_stages);
+  shard_stages.erase(shard_stages.end() - deferred_count, shard_stages.end());
+  Value limit;
+  if (!router_stages.empty()) {
+    Field& first = router_stages.front();
+    const bool is_sort = first.name == "$sort";
+    if (first.name == "$group" || first.name == "$sample") {
+      const bool is_group = first.name == "$group";
+      shard_stages.push_back({is_group ? partial_group_stage : partial_sample_stage, first.value});
+      first.name = is_group ? merge_groups_stage : merge_samples_stage;
+    } else if (const auto count =
+                   get_needed_count(std::span(router_stages).subspan(is_sort ? 1 : 0))) {
+      limit = Value::make_int64(*count);
+      if (is_sort) shard_stages.push_back(first);
+      shard_stages.push_back({"$limit", limit});
+    }
+  }
+  router_stages.insert(router_stages.begin(), boundary - deferred_count, boundary);
+  const std::string projection = make_needed_projection(router_stages);
+  if (shard_stages.empty()) {
+    plan.projection = projection;
+  } else if (!projection.empty() && shard_stages.back().name != "$project") {
+    shard_stages.push_back({"$project", DocumentView(projection).as_value()});
+  }
+  plan.shard_stages = encode_stages(shard_stages);
+  plan.router_stages = encode_stages(router_stages);
+  return plan;
+}
 
 Result<PipelinePlan> split_pipeline(DocumentView stages, const QueryContext& context) {
   RETURN_IF_ERROR(check_stages(stages, context));

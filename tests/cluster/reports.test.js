@@ -51,10 +51,10 @@ after(async () => {
   await rm(spillDirectory, { recursive: true });
 });
 
-async function moveFirstRange() {
-  const [range] = await listRanges(client, scans.namespace);
+async function moveFirstRange({ namespace } = scans) {
+  const [range] = await listRanges(client, namespace);
   const recipient = (await listShardNames(client)).find((name) => name !== range.shard);
-  await moveRange(client, scans.namespace, range, recipient);
+  await moveRange(client, namespace, range, recipient);
 }
 
 test('a sort spills, in find and in a pipeline, and leaves no file', async () => {
@@ -83,6 +83,23 @@ test('a group spills, and keeps the order of its input', async () => {
   assert.deepEqual(
     groups,
     makeList(6000, (_id) => ({ _id, ids: [_id, _id + 6000], text })),
+  );
+});
+
+test('a group on the shard key needs no spill, also through a move', async () => {
+  const parts = await createShardedCollection(client, 'reports.parts', { parcel: 1 }, [
+    { parcel: 1000 },
+  ]);
+  const parcelCount = scanCount / 3;
+  await parts.insertMany(makeList(scanCount, (_id) => ({ _id, parcel: _id % parcelCount, text })));
+  const $group = { _id: '$parcel', texts: { $push: '$text' } };
+  const groups = [];
+  for await (const { _id, texts } of parts.aggregate([{ $group }], { allowDiskUse: false })) {
+    if (groups.push([_id, texts.length]) === 1) await moveFirstRange(parts);
+  }
+  assert.deepEqual(
+    groups.sort(([left], [right]) => left - right),
+    makeList(parcelCount, (parcel) => [parcel, 3]),
   );
 });
 

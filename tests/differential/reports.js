@@ -120,6 +120,28 @@ function generateBuckets(random) {
 }
 
 /**
+ * Returns a $group on the fields of a shard key, and stages that a shard can run after it.
+ * @param {Random} random
+ */
+function generateKeyGroup(random) {
+  const _id = random.choose([
+    '$k',
+    '$_id',
+    { k: '$k', i: '$_id' },
+    { k: '$k', t: { $type: '$a' } },
+  ]);
+  const $group = { _id, n: { $sum: 1 }, least: { $min: '$_id' } };
+  const laterStages = random.choose([
+    [],
+    [{ $match: { n: { $gt: 1 } } }],
+    [{ $sortByCount: '$n' }],
+    [{ $sort: { n: -1, least: 1 } }, { $skip: 1 }, { $limit: 3 }],
+    [{ $limit: 4 }, { $count: 'n' }],
+  ]);
+  return [{ $group }, ...laterStages];
+}
+
+/**
  * Returns an aggregate whose joins read its own collection.
  * @param {Random} random
  * @param {string} collection
@@ -155,6 +177,7 @@ export function generateReport(random, collection) {
       },
     ],
     () => [generateBuckets(random)],
+    () => generateKeyGroup(random),
     () => [group, ...random.repeat(0, 1, () => ({ $match: { _id: keyCondition } }))],
     () => [{ [random.choose(['$set', '$project'])]: renamed }, generateMatch(), ...generatePage()],
     () => [generatePage()[0], { $project: { x: generateSafeExpression(random) } }, { $limit: 3 }],

@@ -26,6 +26,8 @@ struct GroupSpecification {
   // Whether the output, or the input, holds accumulator states in place of values.
   bool emits_states = false;
   bool merges_states = false;
+  // Each input document is a whole group.
+  bool emits_at_once = false;
   Collation collation;
 };
 
@@ -43,6 +45,7 @@ class GroupStage final : public Stage {
                      evaluate_expression(specification_.key, document, storage));
     ASSIGN_OR_RETURN(Group* const group, find_group(replace_missing_key(key)));
     RETURN_IF_ERROR(accumulate(*group, document, specification_.merges_states));
+    if (specification_.emits_at_once) return flush_document();
     return memory_bytes_ <= memory_limit_bytes_ ? Status() : spill_groups();
   }
 
@@ -80,13 +83,20 @@ class GroupStage final : public Stage {
   }
 
   Result<Group*> find_group(ValueView key) {
-    if (!groups_.empty() && groups_.back().key.view().is_identical(key)) return &groups_.back();
+    if (groups_.empty()) return add_group(key);
+    if (groups_.back().key.view().is_identical(key)) return &groups_.back();
+    // A sole group needs no hash table.
+    if (group_indexes_.empty()) group_indexes_.emplace(encode_key(groups_.front().key), 0);
+    const auto [entry, is_new] = group_indexes_.try_emplace(encode_key(key), groups_.size());
+    if (!is_new) return &groups_[entry->second];
+    return add_group(key);
+  }
+
+  const std::string& encode_key(ValueView key) {
     encoded_key_.clear();
     document::append_key(encoded_key_, key, document::Direction::ascending,
                          specification_.collation);
-    const auto [entry, is_new] = group_indexes_.try_emplace(encoded_key_, groups_.size());
-    if (!is_new) return &groups_[entry->second];
-    return add_group(key);
+    return encoded_key_;
   }
 
   Result<Group*> add_group(ValueView key) {
@@ -255,9 +265,11 @@ Result<StagePointer> parse_group_stage(const Field& stage, const QueryContext& c
   if (!stage.value.is_document()) {
     return make_error(ErrorCode{15947}, "a group's fields must be specified in an object");
   }
-  GroupSpecification specification{.emits_states = stage.name == partial_group_stage,
-                                   .merges_states = stage.name == merge_groups_stage,
-                                   .collation = context.collation};
+  GroupSpecification specification{
+      .emits_states = stage.name == partial_group_stage,
+      .merges_states = stage.name == merge_groups_stage || stage.name == finish_group_stage,
+      .emits_at_once = stage.name == finish_group_stage,
+      .collation = context.collation};
   for (const Field& field : stage.value.as_document()) {
     if (field.name == "_id") {
       RETURN_IF_ERROR(parse_group_key(field.value, context, specification));

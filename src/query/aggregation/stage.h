@@ -16,6 +16,8 @@ namespace waybill::query {
 // Stages that split_pipeline generates. The two halves of $group exchange the accumulators' states.
 inline constexpr std::string_view partial_group_stage = "$_partialGroup";
 inline constexpr std::string_view merge_groups_stage = "$_mergeGroups";
+// Emits the result of each state at once. No two states may have the same key.
+inline constexpr std::string_view finish_group_stage = "$_finishGroup";
 // $sample's halves exchange {rank: <random number>, document: <document>}.
 inline constexpr std::string_view partial_sample_stage = "$_partialSample";
 inline constexpr std::string_view merge_samples_stage = "$_mergeSamples";

@@ -12,6 +12,7 @@
 #include "router/dispatch/config_calls.h"
 #include "router/protocol/namespace_name.h"
 #include "router/write/write_executor.h"
+#include "runtime/backoff.h"
 
 namespace waybill::router {
 namespace {
@@ -54,22 +55,40 @@ std::int64_t get_unix_seconds(Services& services) {
       .count();
 }
 
-// It needs no Context, so it can outlive a command that was interrupted.
-Task<> drop_temporary_collection(Services& services, std::string name) {
+// Returns false if the collection is absent.
+Task<Result<bool>> try_drop_collection(Services& services, std::string name) {
   const MonotonicTime deadline =
       services.runtime.get_deadline_after(services.options.request_timeout);
   messages::ListCollectionsRequest query;
   query.set_name(name);
-  const auto listed = co_await services.config_client.call_primary_idempotent(
-      methods::list_collections, query, deadline);
-  if (!listed.ok() || listed->collections().empty()) co_return;
+  CO_ASSIGN_OR_RETURN(const auto listed, co_await services.config_client.call_primary_idempotent(
+                                             methods::list_collections, query, deadline));
+  if (listed.collections().empty()) co_return false;
   messages::DropCollectionRequest request;
   request.set_name(std::move(name));
-  request.set_incarnation(listed->collections(0).metadata().incarnation());
+  request.set_incarnation(listed.collections(0).metadata().incarnation());
   auto call = messages::make_repeatable_call(services.runtime, services.config_client,
                                              methods::drop_collection, request);
-  // After a failure it is dropped at max_temporary_age.
-  [[maybe_unused]] const auto reply = co_await call.call_primary(deadline);
+  CO_RETURN_IF_ERROR(co_await call.call_primary(deadline));
+  co_return true;
+}
+
+// Outlives the command, and the outage that may have ended it.
+Task<> drop_temporary_collection(Services& services, std::string name) {
+  Runtime& runtime = services.runtime;
+  const MonotonicTime deadline = runtime.get_deadline_after(max_temporary_age);
+  Backoff backoff(100ms, 10s);
+  bool was_absent = false;
+  while (runtime.get_monotonic_time() < deadline) {
+    const Result<bool> is_dropped = co_await try_drop_collection(services, name);
+    if (!is_dropped.ok()) {
+      co_await backoff.wait(runtime);
+      continue;
+    }
+    if (*is_dropped || std::exchange(was_absent, true)) co_return;
+    // The request that creates it may still be in flight.
+    co_await sleep_for(runtime, services.options.request_timeout);
+  }
 }
 
 Task<Status> drop_abandoned_collections(Context& context, std::string_view database) {
@@ -84,7 +103,8 @@ Task<Status> drop_abandoned_collections(Context& context, std::string_view datab
         std::from_chars(part.data() + temporary_prefix.size(), part.end(), seconds);
     if (error == std::errc() && end != part.end() && *end == '.' &&
         seconds < get_unix_seconds(services) - max_temporary_age.count()) {
-      co_await drop_temporary_collection(services, name);
+      // After a failure, the next $out tries again.
+      [[maybe_unused]] const Result<bool> is_dropped = co_await try_drop_collection(services, name);
     }
   }
   co_return Status();

@@ -1,8 +1,10 @@
 #include "router/read/collection_source.h"
 
 #include "messages/collection_metadata.h"
+#include "query/key_groups.h"
 #include "router/catalog/views.h"
 #include "router/dispatch/config_calls.h"
+#include "router/evaluation.h"
 #include "router/protocol/namespace_name.h"
 #include "router/read/let_variables.h"
 #include "router/read/near_scan.h"
@@ -13,14 +15,42 @@
 namespace waybill::router {
 namespace {
 
+bool may_finish_groups(const QueryPlan& plan) {
+  const std::string& stages = plan.scan.stages();
+  return !stages.empty() && stages.size() + plan.router_stages.size() <= max_inline_bytes &&
+         plan.get_collation().is_simple() &&
+         !query::list_group_key_paths(DocumentView(stages)).empty();
+}
+
+// Opens the scan and the router's stages. The shards finish a $group on the shard key.
+Task<Result<SourcePointer>> open_grouping_source(Context& context, QueryPlan plan) {
+  Dispatcher dispatcher(context, plan.collection_name);
+  CO_ASSIGN_OR_RETURN(const CollectionView view, co_await dispatcher.begin_attempt());
+  std::unique_ptr<ShardScan> scan = co_await open_shard_scan(context, plan);
+  std::optional<query::KeyGroupPlan> groups;
+  if (view.exists()) {
+    groups = query::plan_key_groups(DocumentView(plan.scan.stages()),
+                                    DocumentView(plan.router_stages), *view.pattern);
+  }
+  if (groups) {
+    scan->finish_groups_on_shards(view.pattern, std::move(groups->finishing_stages));
+    plan.router_stages = std::move(groups->router_stages);
+  }
+  co_return co_await open_router_stages(context, plan, std::move(scan));
+}
+
 class CollectionSource final : public DocumentSource {
  public:
   explicit CollectionSource(QueryPlan plan) : plan_(std::move(plan)) {}
 
   Task<Status> open(Context& context) {
-    SourcePointer scan = make_near_scan(*plan_);
-    if (scan == nullptr) scan = co_await open_shard_scan(context, *plan_);
-    CO_ASSIGN_OR_RETURN(source_, co_await open_router_stages(context, *plan_, std::move(scan)));
+    if (may_finish_groups(*plan_)) {
+      CO_ASSIGN_OR_RETURN(source_, co_await open_grouping_source(context, *plan_));
+    } else {
+      SourcePointer scan = make_near_scan(*plan_);
+      if (scan == nullptr) scan = co_await open_shard_scan(context, *plan_);
+      CO_ASSIGN_OR_RETURN(source_, co_await open_router_stages(context, *plan_, std::move(scan)));
+    }
     if (allows_packing_) source_->allow_packing();
     co_return Status();
   }

@@ -198,6 +198,7 @@ Task<Status> ShardScan::plan_windows(Context& context) {
   }
   if (view_.is_view())
     co_return make_error(plan_needs_resolution, "{} is a view", collection_name_);
+  if (finishing_pattern_ && *finishing_pattern_ != *view_.pattern) scan_.clear_finishing_stages();
   if (assumes_default_collation_) {
     CO_ASSIGN_OR_RETURN(const auto actual, document::Collation::parse(view_.get_collation()));
     if (actual != collation)

@@ -42,6 +42,12 @@ class ShardScan final : public DocumentSource {
   void allow_partial_results() { allows_partial_results_ = true; }
   // The scan then fails with plan_needs_resolution unless its collation is the collection's.
   void assume_default_collation() { assumes_default_collation_ = true; }
+  // Lets the shards run `finishing_stages` while the collection's shard key is `pattern`.
+  void finish_groups_on_shards(std::shared_ptr<const document::ShardKeyPattern> pattern,
+                               std::string finishing_stages) {
+    finishing_pattern_ = std::move(pattern);
+    scan_.set_finishing_stages(std::move(finishing_stages));
+  }
   bool is_partial() const override { return is_partial_; }
   Status check_document(std::string_view document) const override;
   bool is_exhausted() const override;
@@ -104,6 +110,8 @@ class ShardScan final : public DocumentSource {
   // Without its filter, which is filter_.
   messages::ScanRequest scan_;
   std::string filter_;
+  // The shard key for which scan_.finishing_stages is valid.
+  std::shared_ptr<const document::ShardKeyPattern> finishing_pattern_;
 
   CollectionView view_;
   bool is_planned_ = false;

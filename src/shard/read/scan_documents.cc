@@ -43,7 +43,8 @@ struct Scan {
 
   std::size_t get_expression_bytes() const {
     return request.filter().size() + request.projection().size() + request.stages().size() +
-           request.let_variables().size() + request.sort().size();
+           request.finishing_stages().size() + request.let_variables().size() +
+           request.sort().size();
   }
 
   // A projection or a stage that builds a large result exceeds a quantum. Requires `plan`.
@@ -110,6 +111,10 @@ struct Scan {
     }
     ASSIGN_OR_RETURN(output, ScanOutput::compile(request, query_context, max_bytes,
                                                  cursor->get_plan().is_sorted));
+    if (!request.finishing_stages().empty() && cursor->get_plan().index == nullptr) {
+      RETURN_IF_ERROR(output->finish_groups(DocumentView(request.finishing_stages()), query_context,
+                                            cursor->get_schema()->pattern));
+    }
     cursor->allow_empty_batches();
     if (!output->needs_documents()) cursor->omit_documents();
     if (output->copies_documents() && cursor->get_matcher().find_root() == nullptr)
@@ -134,7 +139,7 @@ struct Scan {
     if (first_key.empty()) first_key = key;
     ++match_count;
     const absl::Cleanup end_evaluation = begin_evaluation();
-    return output->add_match(document);
+    return output->add_match(key, document);
   }
 
   Result<ScanOutput::Reply> take_reply() {

@@ -58,12 +58,20 @@ Result<ScanOutput> ScanOutput::compile(const messages::ScanRequest& request,
   return output;
 }
 
+Status ScanOutput::finish_groups(DocumentView finishing_stages, const query::QueryContext& context,
+                                 const document::ShardKeyPattern& pattern) {
+  ASSIGN_OR_RETURN(query::Pipeline stages, query::Pipeline::compile(finishing_stages, context));
+  finisher_.emplace(std::move(stages));
+  pattern_ = &pattern;
+  return {};
+}
+
 Result<std::string> ScanOutput::project_document(std::string_view document) const {
   return project_or_describe_error(projection_, DocumentView(document), projection_error_field_);
 }
 
-Result<bool> ScanOutput::add_match(std::string_view document) {
-  if (pipeline_) return push_to_pipeline(document);
+Result<bool> ScanOutput::add_match(std::string_view key, std::string_view document) {
+  if (pipeline_) return push_to_pipeline(key, document);
   if (is_packed_) return add_packed_match(document);
   ASSIGN_OR_RETURN(std::string sort_key, sort_.get_sort_key(DocumentView(document)));
   if (!is_sorted_) return add_unsorted_match(std::move(sort_key), document);
@@ -88,11 +96,15 @@ Result<bool> ScanOutput::add_packed_match(std::string_view document) {
   return packed.size() < max_bytes_ && packed_count_ < max_documents_;
 }
 
-Result<bool> ScanOutput::push_to_pipeline(std::string_view document) {
+Result<bool> ScanOutput::push_to_pipeline(std::string_view key, std::string_view document) {
   std::vector<std::string> results;
+  if (finisher_)
+    RETURN_IF_ERROR(finisher_->begin_document(pattern_->get_shard_key(key), *pipeline_, results));
   RETURN_IF_ERROR(pipeline_->push(DocumentView(document), results));
   add_results(std::move(results));
-  return byte_count_ + pipeline_->get_memory_bytes() < max_bytes_ && !pipeline_->is_saturated();
+  const std::size_t held_bytes =
+      pipeline_->get_memory_bytes() + (finisher_ ? finisher_->get_memory_bytes() : 0);
+  return byte_count_ + held_bytes < max_bytes_ && !pipeline_->is_saturated();
 }
 
 void ScanOutput::add_results(std::vector<std::string> results) {
@@ -130,6 +142,7 @@ Result<ScanOutput::Reply> ScanOutput::take_reply() {
   for (auto& [sort_key, document] : unsorted_rows_) add_row(sort_key, std::move(document));
   if (pipeline_) {
     std::vector<std::string> results;
+    if (finisher_) RETURN_IF_ERROR(finisher_->finish(results));
     RETURN_IF_ERROR(pipeline_->finish(results));
     add_results(std::move(results));
   }

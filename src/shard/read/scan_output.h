@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "messages/shard.pb.h"
+#include "query/key_groups.h"
 #include "query/pipeline.h"
 #include "query/projection.h"
 #include "query/sort.h"
@@ -29,12 +30,17 @@ class ScanOutput {
                                     const query::QueryContext& context, std::size_t max_bytes,
                                     bool is_sorted);
 
+  // Runs the request's finishing_stages. Matches must arrive in the order of their document keys
+  // under `pattern`, which must outlive this object.
+  Status finish_groups(document::DocumentView finishing_stages, const query::QueryContext& context,
+                       const document::ShardKeyPattern& pattern);
+
   // False if only the number of matches matters.
   bool needs_documents() const { return !pipeline_ || pipeline_->reads_fields(); }
   // True if add_match evaluates nothing.
   bool copies_documents() const { return is_packed_ && !pipeline_ && !has_projection_; }
   // Returns false once the batch is full.
-  Result<bool> add_match(std::string_view document);
+  Result<bool> add_match(std::string_view key, std::string_view document);
   // Ends the batch.
   Result<Reply> take_reply();
 
@@ -42,7 +48,7 @@ class ScanOutput {
   ScanOutput() = default;
 
   Result<std::string> project_document(std::string_view document) const;
-  Result<bool> push_to_pipeline(std::string_view document);
+  Result<bool> push_to_pipeline(std::string_view key, std::string_view document);
   Result<bool> add_unsorted_match(std::string sort_key, std::string_view document);
   Result<bool> add_packed_match(std::string_view document);
   void add_results(std::vector<std::string> results);
@@ -52,6 +58,9 @@ class ScanOutput {
   std::string projection_error_field_;
   query::Sort sort_;
   std::optional<query::Pipeline> pipeline_;
+  std::optional<query::GroupFinisher> finisher_;
+  // Set with finisher_.
+  const document::ShardKeyPattern* pattern_ = nullptr;
   bool is_sorted_ = true;
   bool is_packed_ = false;
   bool has_projection_ = false;
