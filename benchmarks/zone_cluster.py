@@ -46,8 +46,9 @@ class Node:
 class ZoneCluster:
     """Each set has a member in each of the first three zones. Every node has its own address."""
 
-    def __init__(self, binary: str, network: ZoneNetwork) -> None:
-        self.binary, self.network = binary, network
+    def __init__(self, binary: str, network: ZoneNetwork, assignments: list[str]) -> None:
+        """`assignments` are further settings of every node, as NAME=VALUE."""
+        self.binary, self.network, self.assignments = binary, network, assignments
         self.root = Path(tempfile.mkdtemp(prefix="waybill-zones-"))
         self.markers = tempfile.mkdtemp(prefix="waybill-zones-", dir="/dev/shm")
         self.settings_file = self.root / "cluster.toml"
@@ -131,6 +132,7 @@ class ZoneCluster:
             str(self.settings_file),
         ]
         command += [f"--set={name}={value}" for name, value in settings.items()]
+        command += [f"--set={assignment}" for assignment in self.assignments]
         with (self.root / f"{node.name}.log").open("a") as log:
             node.process = subprocess.Popen(
                 [*self.network.get_prefix(node.zone), *command], stdout=log, stderr=log

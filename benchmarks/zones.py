@@ -227,13 +227,14 @@ def main() -> int:
     parser.add_argument("--load-share", type=float, default=0.45, help="of the capacity")
     parser.add_argument("--zone-round-trip-ms", type=float, default=1)
     parser.add_argument("--region-round-trip-ms", type=float, default=60)
+    parser.add_argument("--set", action="append", default=[], metavar="NAME=VALUE")
     options = parser.parse_args()
     has_miss = False
     for name in options.cases:
         network = ZoneNetwork(
             [options.zone_round_trip_ms / 2] * 3 + [options.region_round_trip_ms / 2]
         )
-        cluster = ZoneCluster(options.binary, network)
+        cluster = ZoneCluster(options.binary, network, options.set)
         figures: list[Figure] = []
         try:
             CASES[name](cluster, options, figures)
