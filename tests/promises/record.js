@@ -1,4 +1,5 @@
 // Records a history on any cluster. Inject faults meanwhile, and end them before the time is up.
+import { text } from 'node:stream/consumers';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { parseArgs } from 'node:util';
 import { Recorder } from './recorder.js';
@@ -10,12 +11,15 @@ const { values } = parseArgs({
     output: { type: 'string' },
     seconds: { type: 'string', default: '60' },
     sessions: { type: 'string', default: '24' },
+    'until-input-ends': { type: 'boolean' },
+    'skip-index-builds': { type: 'boolean' },
   },
 });
 const [seconds, sessionCount] = [Number(values.seconds), Number(values.sessions)];
 if (!values.uri || !values.output || !(seconds > 0 && sessionCount > 0)) {
   console.error(
-    'usage: record.js --uri URI --output FILE [--settings FILE] [--seconds 60] [--sessions 24]',
+    'usage: record.js --uri URI --output FILE [--settings FILE] [--seconds 60] [--sessions 24]\n' +
+      '                 [--until-input-ends] [--skip-index-builds]',
   );
   process.exit(2);
 }
@@ -24,11 +28,12 @@ const clusterArguments = values.settings ? ['--settings', values.settings] : und
 const recorder = new Recorder(values.uri, values.output, clusterArguments);
 try {
   await recorder.createCollections();
-  await recorder.startIndexBuilds();
+  if (!values['skip-index-builds']) await recorder.startIndexBuilds();
   recorder.startWorkload(sessionCount);
   recorder.startAdministration();
-  console.log(`recording for ${seconds} s`);
-  await sleep(seconds * 1000);
+  const awaitsInput = values['until-input-ends'];
+  console.log(awaitsInput ? 'recording until the input ends' : `recording for ${seconds} s`);
+  await (awaitsInput ? text(process.stdin) : sleep(seconds * 1000));
   await recorder.recordFinalState();
 } finally {
   await recorder.close();

@@ -97,7 +97,8 @@ class Topology:
         os.makedirs(self.marker_directory)
         os.makedirs(f"{self.root}/images")
         if self.has_memory_disks:
-            run_program("mount", "-t", "tmpfs", "-o", "size=4g", "tmpfs", f"{self.root}/images")
+            size = f"size={len(self.members) * self.disk_bytes}"
+            run_program("mount", "-t", "tmpfs", "-o", size, "tmpfs", f"{self.root}/images")
         run_program(
             "mount", "-t", "tmpfs", "-o", "size=16m,mode=700", "tmpfs", self.marker_directory
         )
