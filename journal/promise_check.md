@@ -241,3 +241,43 @@ logs of passed runs are deleted, so it is unknown whether that file was already 
 ## The check of d7f471a
 
 The manual's figures are of d7f471a. The longer run before it, on 2efac20, had 2,101,242 operations in 73 minutes of faults, and no violation.
+
+## All promises on one cluster
+
+Transactions had met only three kills and one move on real processes, global indexes no fault at all, and the Node recorder met partitions and power losses only on
+separate machines. `tests/promises/whole_cluster/run.py` joins the recorder, three PyMongo workloads and the faults of `tests/regressions/history/load`. An independent
+tester (a model) wrote it from the brief and the manual.
+
+It kills each shard's primary twice, and lets a spare replace one. For 150 s it then overlaps 14 kinds of network fault with 19 kinds of process, power and disk fault,
+each drawn once before any repeats. Ranges of every collection move meanwhile, those of the index entries too. The cluster has three shards and three routers.
+
+| Promise | Source | Checker |
+|---|---|---|
+| Saved means majority; primary reads are linearizable | Brief, `guarantees.md` | `saved_means_majority`, `snapshot_isolation`, `long_documents` |
+| Single owner: no write is lost or repeated across retries, moves, drops and recreations | Brief, `guarantees.md` | `single_owner` |
+| Idempotent replay: members hold identical bytes | Brief, `guarantees.md` | `idempotent_replay` |
+| Follower reads never go backward, and keep their lag bound | Brief, `guarantees.md` | `bounded_follower_reads` |
+| A write that is reported as not applied never is; every error is documented | Brief, `guarantees.md`, `overload.md` | `refuse_dont_guess` |
+| Every set recovers by itself, and no node exits | `guarantees.md` | `recovery`, `no_unexpected_exit` |
+| Transactions and snapshot sessions have snapshot isolation, include every acknowledged write, and are durable; plain reads see a commit whole | `transactions.md` | `snapshot_isolation` |
+| Any router reports a commit's outcome, also after a participant's failover | `transactions.md` | `repeated_commits`: every commit is repeated through another router |
+| A stream has each committed write once and in order, also when it resumes on another router | `change_streams.md` | `change_streams`, `transaction_stream` |
+| A transaction's events have one time, `lsid` and `txnNumber` | `transactions.md` | `transaction_stream` |
+| A backup is one state with every earlier write, and with all of a transaction or none | `backup.md` | `consistent_backup`, `transaction_backup` |
+| A roll-forward holds exactly the writes before its time | `backup.md` | `point_in_time_restore`, `transaction_roll_forward` |
+| A global look-up finds every acknowledged write, and only matches; also with `$in`, in a snapshot and for a write | `global_indexes.md` | `global_lookups` |
+| Of concurrent writes of a unique value exactly one succeeds, also in transactions | `global_indexes.md` | `unique_values`, `duplicate_key_errors` |
+| Global indexes are valid after the faults and after a restore | `global_indexes.md` | `verified_indexes` |
+| A spare replaces a dead member, and nothing is lost | `deployment.md` | `spares`, and all the others afterwards |
+
+After a passing run, 16 mutations damage copies of the PyMongo histories, and each must be reported. `checkers.test.js` does that for the recorder's checkers. A run also
+fails if it has no commit, move, backup or duplicate key error to check. `spares`, `recovery` and `no_unexpected_exit` are plain conditions without a mutation.
+
+| Promise that this run does not check | Checked by |
+|---|---|
+| `overload.md`: goodput, latency, and shedding under a real overload | `tests/regressions/limits`, the simulator's load seeds, benchmarks |
+| `security.md`: TLS, roles, revocations, credentials | `tests/operations/security.test.js`, `credential_rotation.test.js`, the simulator's `revocation` |
+| `zones.md`: placement, tags, non-voting members, the loss of zones | `tests/regressions/operations` |
+| Catalog commands take effect at most once; catalog witnesses; recoveries with consent | The simulator's `catalog`, `tests/regressions/identity` |
+| Wrong and stopped clocks, corrupt and full disks, resumed index builds | `faults.test.js` |
+| The time limits of retries and transactions, TTL | `tests/regressions/expiry`, the simulator |
