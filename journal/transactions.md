@@ -53,7 +53,7 @@ The coordinator, which is the only participant if one shard was written:
 | Committing | Every prepare succeeded | One entry with its writes, the decision (`td`) and the participants (`tu`) | Committed |
 | Committing | A prepare fails, or a step-down | Discards the write set | Absent |
 | Absent | `resolve_transaction` | Answers `ABORTED` after a quorum exchange. A client gets `UNKNOWN` if the record may have expired or been lost. | Absent |
-| Committed | The entry has committed, or a term begins | Sends `finish_transaction` until each participant has acknowledged, then deletes `tu` | Finished |
+| Committed | The entry has committed, or a term begins | Sends `finish_transaction` until each participant has acknowledged. One entry deletes the `tu` of 100 ms. | Finished |
 | Finished | The retention of retry records has passed | Deletes `td` and raises the horizon `th` | Absent |
 
 Another participant:
@@ -107,6 +107,13 @@ allowance, probably because the log frees space once the writes stop, so it was 
 
 A wait for a lock was suspected to count against its shard's health. A scenario with 200 waiting reads showed that it does not, because the router asks the shard how long any request would wait.
 
+## Full disks and TTL
+
+A commit that met an exhausted disk was reported as `NoSuchTransaction`, with a failover as its cause. That code is transient, so `withTransaction` would repeat it for two minutes. The decision now carries the
+disk's error. A commit that is repeated through another router still gets the transient code once.
+
+Three scenarios with a TTL index found no fault: a snapshot across an expiry, an open write of an expired document, and a prepared removal of the date through a failover.
+
 ## Cost
 
 `benchmarks/transactions.js --documents 20000 --duration 3 --rounds 2` runs four updates per transaction over two shards. The servers and the driver shared four CPUs of a heavily loaded host,
@@ -127,7 +134,22 @@ On an idle host, with `--documents 50000 --duration 5 --rounds 3`:
 | Waybill, 64 | 1,110 | 57.8 | 104 | 2.0 |
 | MongoDB 7.0.34, 1 | 43 | 23.5 | | 64.3 |
 
-MongoDB's run with 64 clients exceeded the time limit. A commit costs as much CPU as about 30 plain writes, and has not been profiled.
+MongoDB's run with 64 clients exceeded the time limit.
+
+### Profile
+
+With one client, about 64% of the samples are in the kernel, 28% in the log threads, and no function of Waybill has 1%. A lone plain write costs 0.8 ms on that host. So a commit costs what its four log entries and
+its messages cost in syncs and wake-ups. Each entry was urgent, which also made the other writes of its shard skip their group commit.
+
+Two runs of 3 s on four CPUs of a loaded host, where the syncs are more reliable than the times. Each row adds one change.
+
+| Variant | Syncs per commit, 1 client | CPU, ms | Syncs, 64 clients | CPU, ms |
+|---|---|---|---|---|
+| Four urgent entries | 10.9 | 4.2 to 5.1 | 3.6 to 4.0 | 1.3 to 1.4 |
+| One entry deletes the `tu` of 100 ms | 8.5 | 4.1 to 4.7 | 3.3 | 1.2 |
+| The participant's commit entry is batched | 8.4 | 3.4 to 4.1 | 2.7 to 3.6 | 1.0 to 1.4 |
+| **The prepare and the decision too** | 8.4 | 3.5 to 3.6 | 1.5 | 0.90 to 0.95 |
+| The snapshot's quorum exchange too (rejected) | 8.5 | 4.0 to 4.2 | 1.6 to 2.0 | 0.96 to 1.1 |
 
 ## Not built
 

@@ -126,6 +126,28 @@ describe('a cluster of two shards', () => {
     );
   });
 
+  test('a change of the shard key and pre-images are refused by name', async () => {
+    const database = client.db('bank');
+    const loans = await createShardedCollection(client, 'bank.loans', { branch: 1 });
+    await loans.insertOne({ _id: 1, branch: 1 });
+    const changeKey = (session) =>
+      loans.updateOne({ _id: 1, branch: 1 }, { $set: { branch: 2 } }, { session });
+    for (const run of [changeKey, () => runTransaction(changeKey)])
+      await assert.rejects(run(), { code: 66, message: /shard key/ });
+    const images = { changeStreamPreAndPostImages: { enabled: true } };
+    for (const command of [{ create: 'imaged' }, { collMod: 'loans' }])
+      await assert.rejects(
+        database.command({ ...command, ...images }),
+        /changeStreamPreAndPostImages/,
+      );
+    for (const [name, value] of [
+      ['fullDocumentBeforeChange', 'whenAvailable'],
+      ['fullDocument', 'whenAvailable'],
+      ['fullDocument', 'required'],
+    ])
+      await assert.rejects(loans.watch([], { [name]: value }).tryNext(), new RegExp(name));
+  });
+
   test('killSessions releases the locks of a transaction', async () => {
     await client.withSession(async (session) => {
       session.startTransaction();

@@ -18,7 +18,7 @@ inline std::string encode_session(const Context& context) {
 }
 
 inline Error make_aborted_error(const Transaction& transaction) {
-  return make_error(ErrorCode::no_such_transaction,
+  return make_error(transaction.abort_code,
                     "Transaction with {{ txnNumber: {} }} has been aborted {}", transaction.number,
                     transaction.abort_cause);
 }

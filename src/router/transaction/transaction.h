@@ -43,6 +43,7 @@ struct Transaction {
   State state = State::active;
   // Completes "has been aborted".
   std::string abort_cause;
+  ErrorCode abort_code = ErrorCode::no_such_transaction;
   MonotonicTime start_time;
   // When it is aborted if it is active, and otherwise forgotten.
   MonotonicTime expiry_time;

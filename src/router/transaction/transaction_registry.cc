@@ -102,6 +102,11 @@ void TransactionRegistry::finish_commit(Transaction& transaction,
       transaction.written_shards.insert(ShardId{participant.shard().id()});
     transaction.state = State::active;
     active_count_.add_value(1);
+    if (!decision.space_error().empty()) {
+      transaction.abort_code = ErrorCode::out_of_disk_space;
+      abort_transaction(transaction, "at its commit: " + decision.space_error());
+      return;
+    }
     abort_transaction(transaction,
                       "on a shard: by a failover, by its lifetime, or for a write or a catalog "
                       "change that needed its documents");

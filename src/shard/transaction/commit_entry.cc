@@ -155,7 +155,7 @@ Task<Status> append_commit_entry(TransactionContext& context, WriteBatch& write_
       is_appended = true;
       return {};
     };
-    CO_RETURN_IF_ERROR(co_await write_batch.run_step(step));
+    CO_RETURN_IF_ERROR(co_await write_batch.run_step(step, replication::Urgency::batched));
   }
   co_return Status();
 }

@@ -12,6 +12,9 @@ namespace {
 namespace methods = messages::transaction_methods;
 using messages::Decision;
 
+// Only the move of a shard's last range waits for the removal of an UnfinishedCommit record.
+constexpr Duration record_removal_delay = 100ms;
+
 Decision make_decision(Decision::Outcome outcome, HybridTime commit_time = {}) {
   Decision decision;
   decision.set_outcome(outcome);
@@ -50,7 +53,15 @@ Result<Decision> read_decision(WriteBatch& write_batch,
 
 }  // namespace
 
-void Coordinator::start_tasks() { tasks_.spawn(run_resumption()); }
+void Coordinator::start_tasks() {
+  tasks_.spawn(run_resumption());
+  tasks_.spawn(run_record_removals());
+}
+
+void Coordinator::stop_tasks() {
+  tasks_.cancel_all();
+  finished_ids_.clear();
+}
 
 Task<Result<Decision>> Coordinator::commit_transaction(messages::CommitTransactionRequest request) {
   CO_RETURN_IF_ERROR(context_.replica.check_primary());
@@ -76,6 +87,7 @@ Task<Result<Decision>> Coordinator::resolve_transaction(
   CO_RETURN_IF_ERROR(write_batch.check_primary());
   const auto id = messages::TransactionId::parse(request.transaction_id());
   if (!id) co_return make_error(ErrorCode::bad_value, "transaction_id is malformed");
+  std::string space_error;
   if (const auto transaction = context_.transactions.find_transaction(request.transaction_id())) {
     if (transaction->is_active()) context_.transactions.abort_transaction(transaction->id);
     while (!transaction->has_ended()) {
@@ -89,6 +101,7 @@ Task<Result<Decision>> Coordinator::resolve_transaction(
       decision.MergeFrom(transaction->decision);
       co_return decision;
     }
+    space_error = transaction->decision.space_error();
   }
   while (true) {
     CO_RETURN_IF_ERROR(write_batch.check_primary());
@@ -99,6 +112,7 @@ Task<Result<Decision>> Coordinator::resolve_transaction(
     }
     CO_RETURN_IF_ERROR(co_await write_batch.wait_for_commit(deadline));
     WAYBILL_PROBE(context_.runtime, "transaction_decision_read");
+    if (decision.ok()) decision->set_space_error(std::move(space_error));
     co_return decision;
   }
 }
@@ -154,6 +168,8 @@ Task<> Coordinator::run_commit(TransactionPointer transaction,
   }
   if (!status.ok()) {
     WAYBILL_LOG(context_.runtime, debug, "transaction_aborted", "{}", status.error().to_string());
+    if (status.error().code == ErrorCode::out_of_disk_space)
+      transaction->decision.set_space_error(status.error().message);
     context_.transactions.abort_transaction(id);
     for (const messages::Participant& participant : record.participants())
       tasks_.spawn(send_abort(id, participant));
@@ -200,17 +216,30 @@ Task<> Coordinator::finish_commit(std::string id, UnfinishedCommit record) {
   for (const messages::Participant& participant : record.participants())
     calls.push_back(finish_participant(id, participant, HybridTime{record.commit_time()}));
   co_await when_all(context_.runtime, std::move(calls));
-  WriteBatch write_batch(context_);
-  const WriteBatch::Step step = [&] {
-    write_batch.remove(concatenate_key(unfinished_commit_tag, id));
-    return Status();
-  };
+  finished_ids_.push_back(std::move(id));
+  commit_finished_.notify_all();
+}
+
+Task<> Coordinator::run_record_removals() {
   while (true) {
+    while (finished_ids_.empty()) co_await commit_finished_.wait();
+    if (finished_ids_.size() < context_.options.slice_documents)
+      co_await sleep_for(context_.runtime, record_removal_delay);
+    WriteBatch write_batch(context_);
+    const WriteBatch::Step step = [&] {
+      for (std::size_t count =
+               std::min<std::size_t>(finished_ids_.size(), context_.options.slice_documents);
+           count > 0; --count) {
+        write_batch.remove(concatenate_key(unfinished_commit_tag, finished_ids_.front()));
+        finished_ids_.pop_front();
+      }
+      return Status();
+    };
     Status status;
     if (write_batch.lacks_capacity()) status = co_await write_batch.wait_for_capacity();
     if (status.ok()) status = co_await write_batch.run_step(step, replication::Urgency::batched);
-    if (status.ok()) co_return;
-    co_await sleep_for(context_.runtime, context_.options.transaction_call_timeout);
+    if (!status.ok())
+      co_await sleep_for(context_.runtime, context_.options.transaction_call_timeout);
   }
 }
 

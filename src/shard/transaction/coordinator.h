@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "shard/transaction/shard_peers.h"
 #include "shard/transaction/transaction_context.h"
 #include "shard/transaction/transaction_records.pb.h"
@@ -14,10 +16,13 @@ namespace waybill::shard {
 class Coordinator {
  public:
   Coordinator(Runtime& runtime, TransactionContext& context, ShardPeers& peers)
-      : context_(context), peers_(peers), tasks_(runtime, WorkClass::point) {}
+      : context_(context),
+        peers_(peers),
+        commit_finished_(runtime),
+        tasks_(runtime, WorkClass::point) {}
 
   void start_tasks();
-  void stop_tasks() { tasks_.cancel_all(); }
+  void stop_tasks();
 
   // Their contracts are in messages/transaction.proto.
   Task<Result<messages::Decision>> commit_transaction(messages::CommitTransactionRequest request);
@@ -35,11 +40,16 @@ class Coordinator {
   Task<Status> finish_participant(std::string id, messages::Participant participant,
                                   HybridTime commit_time);
   Task<> finish_commit(std::string id, UnfinishedCommit record);
+  // Deletes the UnfinishedCommit records of finished_ids_, many in one entry. It never returns.
+  Task<> run_record_removals();
   Task<Status> resume_commits();
   Task<> run_resumption();
 
   TransactionContext& context_;
   ShardPeers& peers_;
+  // Of the commits that every participant has applied.
+  std::deque<std::string> finished_ids_;
+  Condition commit_finished_;
   TaskGroup tasks_;
 };
 

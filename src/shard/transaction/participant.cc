@@ -95,7 +95,8 @@ Task<Result<HybridTime>> Participant::log_parts(Transaction& transaction,
                       part.SerializeAsString(), MutationKind::put_uncached);
       return {};
     };
-    CO_RETURN_IF_ERROR(co_await write_batch.commit_step(step));
+    CO_RETURN_IF_ERROR(co_await write_batch.run_step(step, replication::Urgency::batched));
+    CO_RETURN_IF_ERROR(co_await write_batch.wait_for_commit());
   }
   co_return write_batch.get_last_position().time;
 }

@@ -468,6 +468,58 @@ TEST_F(LimitedTransactionScenario, AnExpiredDecisionIsNotReportedAsAnAbort) {
   EXPECT_FALSE(is_transient(repeated));
 }
 
+// Account 1 expires once its field `expiry` has a past date.
+class ExpiryTransactionScenario : public TransactionScenario {
+ protected:
+  ExpiryTransactionScenario()
+      : TransactionScenario(
+            [](node::Settings& settings) { settings.shard.document_expiry_interval = 100ms; }) {}
+
+  void SetUp() override {
+    TransactionScenario::SetUp();
+    ASSERT_TRUE(run_plain("{'createIndexes': 'accounts', 'indexes': [{'key': {'expiry': 1}, "
+                          "'name': 'expiry', 'expireAfterSeconds': 1}]}")
+                    .is_ok);
+    ASSERT_TRUE(
+        run_plain("{" + format_update(1, "{'$currentDate': {'expiry': true}}") + "}").is_ok);
+  }
+};
+
+TEST_F(ExpiryTransactionScenario, ASnapshotKeepsAnExpiredDocumentButCannotWriteIt) {
+  TransactionClient& client = start_transaction();
+  ASSERT_EQ(run_statement(client, format_find(0)), 0);
+  world_.run_for(3s);
+  ASSERT_THAT(read_balances(), ElementsAre(100, -1));
+  ASSERT_EQ(
+      run_statement(
+          client, "'find': 'accounts', 'filter': {'expiry': {'$exists': true}}, 'hint': 'expiry'"),
+      0);
+  EXPECT_EQ(get_balance(last_result_), 100);
+  EXPECT_EQ(ErrorCode{run_statement(client, format_deposit(1, 10))}, ErrorCode::write_conflict);
+}
+
+TEST_F(ExpiryTransactionScenario, AWrittenDocumentExpiresOnlyAfterTheCommit) {
+  TransactionClient& client = write_transfer();
+  world_.run_for(3s);
+  EXPECT_THAT(read_balances(), ElementsAre(100, 100));
+  EXPECT_TRUE(run_task(client.send_commit(1)).is_ok);
+  world_.run_for(1s);
+  EXPECT_THAT(read_balances(), ElementsAre(90, -1));
+}
+
+TEST_F(ExpiryTransactionScenario, APreparedRemovalOfTheDateSurvivesAFailover) {
+  hold_rule(intercept_requests(methods::finish_transaction.id, MessageAction::drop, "shard2"));
+  hold_rule(intercept_requests(methods::resolve_transaction.id, MessageAction::drop, "shard1"));
+  TransactionClient& client = write_transfer();
+  ASSERT_EQ(run_statement(client, format_update(1, "{'$unset': {'expiry': 1}}")), 0);
+  ASSERT_TRUE(run_task(client.send_commit(1)).is_ok);
+  wait_for_primary("shard1").kill();
+  world_.run_for(6s);
+  release_rules();
+  world_.run_for(3s);
+  EXPECT_THAT(read_balances(), ElementsAre(90, 110));
+}
+
 class UnfinalizedTransactionScenario : public TransactionScenario {
  protected:
   UnfinalizedTransactionScenario() : TransactionScenario({}, ClusterVersion::release_0_2) {}
