@@ -42,17 +42,52 @@ Entries need a list, not one holder, because a transaction can hand a unique key
 | A stale router reads an index that some owner has stopped maintaining | The entry collection is dropped before any owner stops |
 | Routers must learn of an index, which raises no routing version | Replies to searches carry the index version |
 | A retry finds other candidates than the first attempt, misses its record, and writes a second document | The first run that uses an index records a nonce under the session's key, and any other asks all shards. Its attempt number is below every other. Under a ranged shard key, one shard takes all those records. |
-| A document changes between two values of an `$in` while their shards are read | Two passes must agree. A document that changes there and back in step with both passes, each time after its old entry's removal, could still be missed. |
+| A document changes between two values of an `$in` while their shards are read | [Removal tokens](#a-read-over-several-index-shards) |
 | The first entries in sort order may be stale | Only documents that sort before the last entry count toward the limit. Otherwise it reads eight times as many. |
 | An array in a later field sorts by an element that the bounds may exclude | Such writes are refused |
 | A repair that backfills would wait for shards that await their own repair | A repair skips the backfill, and a rebuild follows it |
 
 A rebuild only adds holders to the same entry collection, so the surviving entries keep enforcing uniqueness. It cannot fail: it reports a duplicate and keeps both documents.
 
+## A read over several index shards
+
+The first version read all shards until two passes listed the same documents. A document that has the other value whenever an entry is read is in neither pass. A scenario delays each shard's request
+and changes the value in between, and a count, an `updateOne` and an `updateMany` then found nothing.
+
+| Option | Verdict |
+|---|---|
+| Read the entries in a snapshot | Every index shard would record versions for 65 s after any `$in` |
+| Keep removed holders for a while, and return them too | One pass, but "a while" is a clock |
+| **Count the removals** | Chosen |
+
+Each primary counts the removals that it stages, in 16,384 counters that the first field's hash selects. A reply has the sum for its intervals, with the set, the term and the shard version. If all tokens of two passes
+are equal, the second has every holder of the moment between them. So the first pass reads no entry and needs no quorum. A counter that another value shares costs one more pass; after three, the query asks every shard.
+
+## Unique keys after a loss
+
+`restore --shard` used to load a document whose key another had taken, and the rebuild raised an alert.
+
+| Option | Verdict |
+|---|---|
+| Refuse all unique keys from the loss to the end of the rebuild | Stops the inserts on every shard, and the write that would resolve a duplicate |
+| Let the command compare the keys in its own memory | Unbounded, and it races with clients |
+| **The load adds its holders, as a backfill does** | Chosen. A duplicate is then refused like one of a local index, with the same remedies. |
+
+The lost shard had entries too, so the command first has every owner add its surviving documents. That costs one more pass over the collection. The load stores a batch, adds its holders, and deletes the documents that
+met a holder. Its checks read lost ranges, because a stale holder may point into them. A client that asks for a loaded key meets a holder in a lost range, and fails.
+
+After `accept-loss` the documents are already stored, so no refusal can keep both; the command's warning names that. Two other faults were avoidable:
+
+- The recovered shard accepted a unique key whose entry it had lost. It now refuses from its lossy term until the rebuild.
+- A tester (a model) cut the config service from another index shard, which kept serving look-ups that missed 9 of 30 rolled-back documents. The confirmation of a shard with an accepted loss now delivers the
+  suspension to every owner of its entries first. A power cut without a loss does not wait for other shards.
+
 ## What the tests found
 
 - In the simulator, and independently on real processes, a transaction that handed a key over got `DuplicateKey` after its first shard had aborted it. The check now answers "pending" on a participant that lacks the transaction.
   The first fix missed the case in which a move had caused the abort, so that the new owner was no participant: 4 of 350 seeds.
+  The second missed a range that had arrived but whose entry was not applied yet: 1 of 4,000 seeds.
+- `verifyGlobalIndex` took the router's limit for a wait in the shard's queue, a few milliseconds in some seeds, as the deadline of a whole batch, and never finished: 2 of 4,000 seeds.
 - A tester (a model) found that a rebuild accepted duplicates without a trace. They are now logged and alerted.
 - The Node.js driver's `createIndex` drops unknown options, so it creates a local index. The manual gives the command.
 
@@ -68,5 +103,17 @@ disturbed, so these are rough. Server CPU time per operation, in µs:
 | Global | 160 | 248 | 446 | 647 |
 | Global, unique | 357 | 218 | 483 | 715 |
 
-None of the five deliberate bugs of global indexes in `tests/mutations/mutations.toml` has been shown to be caught. `indexed_write_repeats` passed 25 seeds with
-`--emphasize global_indexes`, and the other four have not been run.
+## Deliberate bugs
+
+With `--emphasize global_indexes`, from seed 1:
+
+| Mutation | First seed | Checker |
+|---|---|---|
+| `backfill_skipped` | 3 | `lookup` |
+| `truncated_lookup_unchecked` | 4 | `lookup` |
+| `entry_removal_ignores_version` | 6 | `lookup` |
+| `entry_released_despite_claim` | 6 | `lookup` |
+| `indexed_write_repeats` | 13 | `exactly_once` |
+
+The last passed 60 seeds at first. Jobs piled up on every shard, so a retry's candidates included the shard with its record, and retries came before the entry's removal. The workload now keeps few jobs, and repeats
+three of ten commands after up to 300 ms. Random faults did not catch a look-up that ignores the removal tokens in 60 seeds; only its scenario does.

@@ -2,9 +2,11 @@
 
 #include "backup/archive/archive_files.h"
 #include "backup/backup.h"
+#include "backup/holder_restore.h"
 #include "backup/shard_losses.h"
 #include "document/shard_key_pattern.h"
 #include "messages/config_methods.h"
+#include "query/index_specification.h"
 
 namespace waybill::backup {
 namespace {
@@ -73,7 +75,14 @@ class BackupMatcher {
   bool is_same_cluster_;
 };
 
+bool is_unique_global(const routing::IndexDefinition& index) {
+  const auto specification =
+      query::IndexSpecification::parse(document::DocumentView(index.specification()));
+  return index.backfill_number() > 0 && (!specification.ok() || specification->is_unique);
+}
+
 struct ShardRestore {
+  ClusterAccess cluster;
   Runtime& runtime;
   replication::ReplicaSetClient& shard;
   const std::string& directory;
@@ -108,7 +117,8 @@ class CollectionLoad {
       CO_RETURN_IF_ERROR(co_await load_files(backup));
       if (refused_count_ > 0) {
         co_return fmt::format(
-            "{} documents were refused, first with: {}. Remove the cause and repeat the command; "
+            "{} documents were refused, first with: {}. Remove the cause, such as the index or the "
+            "other document with a unique key, and repeat the command; "
             "accept-loss --ranges would serve the other {} documents",
             refused_count_, first_refusal_, loaded_count_);
       }
@@ -207,6 +217,12 @@ Task<Result<std::string>> restore_collection(const ShardRestore& restore,
   if (!backup.ok()) co_return backup.error().message;
   CO_ASSIGN_OR_RETURN(auto pattern,
                       document::ShardKeyPattern::parse(document::DocumentView(lost.shard_key())));
+  if (std::ranges::any_of(current.metadata().indexes(), is_unique_global)) {
+    restore.progress.step = "reading the unique keys of " + lost.name();
+    const Status status = co_await restore_holders(restore.cluster, current.metadata().name(),
+                                                   IncarnationId{lost.incarnation()});
+    if (!status.ok()) co_return status.error().message;
+  }
   CollectionLoad load(restore, lost, std::move(pattern));
   Result<std::string> cause = co_await load.load_backup(**backup);
   // The collection was dropped during its load.
@@ -238,7 +254,7 @@ Task<Status> restore_shard(ClusterAccess cluster, const std::string& directory,
   for (const CollectionSummary& summary : catalog.collections())
     summaries[summary.metadata().incarnation()] = &summary;
   const BackupMatcher matcher(manifest, shards, options);
-  const ShardRestore restore{runtime, shard, directory, listed, options, progress};
+  const ShardRestore restore{cluster, runtime, shard, directory, listed, options, progress};
   for (const LostCollection& lost : listed.collections()) {
     const auto summary = summaries.find(lost.incarnation());
     if (summary == summaries.end()) continue;

@@ -43,7 +43,8 @@ std::string describe_lost_entries(const MemberStatus& survivor) {
   return fmt::format(
       "{} The longest remaining log, that of {}, ends with entry {} of {:%F %T} UTC. Every write "
       "that {} acknowledged after that entry is given up, and putting the former data directories "
-      "back no longer restores it.",
+      "back no longer restores it. A document can return to a key of a unique global index that "
+      "another has taken since; verifyGlobalIndex lists such duplicates.",
       cause, survivor.name(), survivor.last_index(), fmt::gmtime(last_time), set_name);
 }
 
@@ -91,7 +92,9 @@ Status accept_lost_ranges(const ClusterArguments& arguments, Administrator& admi
   RETURN_IF_ERROR(confirm_action(
       arguments,
       fmt::format("{} will serve these lost ranges as they are:\n{}Their other documents "
-                  "are given up, and 'restore --shard' can no longer load them.",
+                  "are given up, and 'restore --shard' can no longer load them. An outdated copy, "
+                  "or the last documents of an interrupted restore, can duplicate keys of a unique "
+                  "global index; verifyGlobalIndex lists those.",
                   shard_name, backup::describe_lost_ranges(listed))));
   RETURN_IF_ERROR(runtime.run_task(backup::accept_lost_ranges(runtime, shard, listed)));
   fmt::print("{} serves these ranges.\n", shard_name);

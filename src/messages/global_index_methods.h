@@ -15,4 +15,8 @@ inline constexpr rpc::Method<FindEntriesRequest, FindEntriesReply> find_entries{
 inline constexpr rpc::Method<VerifyEntriesRequest, VerifyEntriesReply> verify_entries{
     553, WorkClass::bulk, rpc::Cancellation::at_any_time};
 
+// An operator's command to shard.
+inline constexpr rpc::Method<RestoreHoldersRequest, RestoreHoldersReply> restore_holders{
+    554, WorkClass::bulk, rpc::Cancellation::at_any_time};
+
 }  // namespace waybill::messages::global_index_methods

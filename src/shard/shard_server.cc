@@ -171,6 +171,7 @@ class ShardServer::Components final : StateMachine::Listener {
     register_method(index_methods::check_holders, "check_holders", check_holders);
     register_method(index_methods::find_entries, "find_entries", find_entries);
     register_method(index_methods::verify_entries, "verify_entries", verify_entries);
+    register_method(index_methods::restore_holders, "restore_holders", restore_holders);
   }
 
   void register_router_methods(rpc::Server& server) {

@@ -62,6 +62,8 @@ class Session {
     id_ = id;
     operation_time_ = 0;
   }
+  // Makes the next retryable write a retry of the last, as after the loss of its reply.
+  void reuse_transaction_number() { --transaction_number_; }
   // For the following commands, or for the retry that is being held.
   void select_router(std::size_t index) { router_index_ = index; }
   // While held, a command that has to be retried waits.

@@ -7,6 +7,7 @@ import { runProcess, waitUntil, waybillBinary } from '../harness/process.js';
 import { createShardedCollection, listRanges } from '../harness/sharding.js';
 
 const duplicateKey = 11000;
+const rangeLost = 9001440;
 const documentCount = 300;
 let cluster, client, otherClient, parcels;
 let collectionCount = 0;
@@ -154,15 +155,21 @@ test('the entries of expired documents are removed', async () => {
   await waitUntil('a fifth of the entries are gone', async () => (await countEntries()) === 240);
 });
 
-test('a restored shard gets its entries back, and its duplicates are reported', async () => {
-  const backup = path.join(cluster.directory, 'backup');
-  const runTool = (...flags) =>
-    runProcess(waybillBinary, [...flags, '--directory', cluster.directory]);
+const runTool = (...flags) =>
+  runProcess(waybillBinary, [...flags, '--directory', cluster.directory]);
+
+/**
+ * Takes a backup, gives the codes of the documents from 100 to 139 to those from 0 to 39, and resets
+ * the shard of the former. That shard had some of the entries of those codes.
+ */
+async function loseShardAfterHandover() {
+  const backup = path.join(cluster.directory, `backup${collectionCount}`);
   await runTool('backup', '--output', backup);
   const [, { shard }] = await listRanges(client, parcels.namespace);
-  await parcels.updateMany({ _id: { $in: [150, 151] } }, [{ $set: { code: '$_id' } }]);
-  await parcels.updateOne({ _id: 1 }, { $set: { code: 'C150' } });
-
+  await parcels.updateMany({ _id: { $gte: 100, $lte: 151 } }, [{ $set: { code: '$_id' } }]);
+  await parcels.updateMany({ _id: { $lt: 40 } }, [
+    { $set: { code: { $concat: ['C', { $toString: { $add: ['$_id', 100] } }] } } },
+  ]);
   const members = await cluster.getMembers(shard);
   await cluster.killNodes(...members);
   await cluster.removeMarkers(...members);
@@ -170,15 +177,35 @@ test('a restored shard gets its entries back, and its duplicates are reported', 
   for (const member of members) await cluster.startNode(member);
   await cluster.waitForPrimary(shard);
   await cluster.runCommand('reset-shard', shard, '--yes');
-  await runTool('restore', '--input', backup, '--shard', shard);
-  assert.deepEqual(await listIds(getStalePeer().find({ code: 'C151' })), [151]);
+  const restoreShard = () => runTool('restore', '--input', backup, '--shard', shard);
+  await assert.rejects(restoreShard(), /40 documents were refused, first with: E11000.*code/);
+  await assert.rejects(parcels.findOne({ _id: 151 }), { code: rangeLost });
+  return { shard, restoreShard };
+}
 
-  await waitUntil('the index is rebuilt', async () => (await verifyIndex('code')).complete);
-  const { missingCount, duplicateIds } = await verifyIndex('code');
-  assert.deepEqual([missingCount, duplicateIds.sort()], [0, [1, 150]]);
-  assert.ok(
-    (await cluster.sumMetric(await cluster.getNodes(), 'waybill_global_index_duplicates')) > 0,
-  );
+async function checkRebuiltIndexes(expectedCount) {
+  assert.deepEqual(await listIds(getStalePeer().find({ code: 'C151' })), [151]);
+  for (const name of ['code', 'phones']) {
+    await waitUntil('the index is rebuilt', async () => (await verifyIndex(name)).complete);
+    const { valid, documentCount } = await verifyIndex(name);
+    assert.deepEqual([valid, documentCount], [true, expectedCount]);
+  }
   assert.equal(await findIndexName(parcels.find({ code: 'C151' })), 'code');
+  assert.deepEqual(await listIds(parcels.find({ code: 'C151' })), [151]);
   await assert.rejects(parcels.insertOne({ code: 'C151' }), { code: duplicateKey });
+}
+
+test('restore --shard refuses the keys of other documents until those are gone', async () => {
+  const { restoreShard } = await loseShardAfterHandover();
+  await parcels.deleteMany({ _id: { $lt: 40 } });
+  await restoreShard();
+  await checkRebuiltIndexes(documentCount - 40);
+  assert.deepEqual(await listIds(parcels.find({ code: 'C100' })), [100]);
+});
+
+test('accept-loss after that refusal serves only the other documents', async () => {
+  const { shard } = await loseShardAfterHandover();
+  await cluster.runCommand('accept-loss', shard, '--ranges', '--yes');
+  await checkRebuiltIndexes(documentCount - 40);
+  assert.deepEqual(await listIds(parcels.find({ code: 'C100' })), [0]);
 });

@@ -35,9 +35,9 @@ void set_required_backfill(const Catalog& catalog, const Collection& entries, st
   metadata.set_index_version(metadata.index_version() + 1);
 }
 
-void invalidate_global_indexes(const Catalog& catalog, ShardId shard, bool is_forced,
-                               CatalogChange& change) {
-  if (find_entry_collections(catalog).empty()) return;
+std::vector<AffectedIndex> find_affected_indexes(const Catalog& catalog, ShardId shard) {
+  std::vector<AffectedIndex> affected;
+  if (find_entry_collections(catalog).empty()) return affected;
   for (const auto& [name, collection] : catalog.collections) {
     const routing::CollectionMetadata& metadata = collection.record.metadata();
     for (const routing::IndexDefinition& index : metadata.indexes()) {
@@ -48,11 +48,19 @@ void invalidate_global_indexes(const Catalog& catalog, ShardId shard, bool is_fo
            entries->get_table().get_range_count(shard) == 0)) {
         continue;
       }
-      const std::uint64_t required = entries->record.metadata().required_backfill_number();
-      if (required > index.backfill_number() && !is_forced) continue;
-      set_required_backfill(catalog, *entries, std::max(required, index.backfill_number()) + 1,
-                            change);
+      affected.push_back({index, *entries});
     }
+  }
+  return affected;
+}
+
+void invalidate_global_indexes(const Catalog& catalog, ShardId shard, bool is_forced,
+                               CatalogChange& change) {
+  for (const auto& [index, entries] : find_affected_indexes(catalog, shard)) {
+    const std::uint64_t required = entries.record.metadata().required_backfill_number();
+    if (required > index.backfill_number() && !is_forced) continue;
+    set_required_backfill(catalog, entries, std::max(required, index.backfill_number()) + 1,
+                          change);
   }
 }
 

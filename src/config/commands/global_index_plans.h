@@ -34,6 +34,13 @@ bool has_settled_entry_collections(const Catalog& catalog,
 void set_required_backfill(const Catalog& catalog, const Collection& entries, std::uint64_t number,
                            CatalogChange& change);
 
+// An index whose collection or entry collection has ranges on a shard.
+struct AffectedIndex {
+  const routing::IndexDefinition& index;
+  const Collection& entries;
+};
+std::vector<AffectedIndex> find_affected_indexes(const Catalog& catalog, ShardId shard);
+
 // For a shard that may have lost entries, or the deletion of documents: requires a new backfill of
 // each index that it has a part in. Unless `is_forced`, one that has not begun suffices.
 void invalidate_global_indexes(const Catalog& catalog, ShardId shard, bool is_forced,

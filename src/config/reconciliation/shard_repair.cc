@@ -11,6 +11,7 @@
 #include "config/reconciliation/catalog_verifier.h"
 #include "config/reconciliation/lost_migration.h"
 #include "config/reconciliation/step_delivery.h"
+#include "messages/shard_methods.h"
 
 namespace waybill::config {
 namespace {
@@ -100,6 +101,40 @@ Task<Status> send_repair(const Context& context, ShardId shard, const ShardStep&
   co_return status;
 }
 
+Task<Status> stop_owner_lookups(const Context& context, ShardId owner, std::string name,
+                                routing::CollectionMetadata metadata) {
+  messages::SetIndexesRequest request;
+  *request.mutable_metadata() = std::move(metadata);
+  // The owner may await its confirmation too.
+  request.set_is_repair(true);
+  request.set_wait_ms(static_cast<std::uint32_t>(to_milliseconds(context.options.shard_poll_wait)));
+
+  const Result<messages::OperationProgress> progress =
+      co_await context.shards.send_request(owner, messages::shard_methods::set_indexes,
+                                           std::move(request), context.options.shard_poll_wait);
+  if (progress.ok() && progress->state() == messages::OperationProgress::STATE_SUCCEEDED)
+    co_return Status();
+  co_return make_error(ErrorCode::unavailable, "shard {} has not answered{}", name,
+                       progress.ok() ? "" : ": " + progress.error().message);
+}
+
+// The shard's documents may have former values again, whose entries are gone. So it must not serve
+// them before every other owner of those entries has logged that they are incomplete.
+Task<Status> stop_lookups(const Context& context, ShardId shard) {
+  std::vector<Task<Status>> calls;
+  for (const auto& [index, entries] : find_affected_indexes(context.catalog, shard)) {
+    if (!entries.is_visible()) continue;
+    for (const ShardId owner : entries.get_table().get_owners()) {
+      if (owner != shard)
+        calls.push_back(stop_owner_lookups(context, owner, context.catalog.shards.at(owner).name(),
+                                           entries.record.metadata()));
+    }
+  }
+  for (const Status& status : co_await when_all(context.runtime, std::move(calls)))
+    CO_RETURN_IF_ERROR(status);
+  co_return Status();
+}
+
 // For a set whose identifier the catalog does not list. `record` has its name, or is null. A router
 // with an old map may still send to it, so it must not serve ranges. addShard leads to its repair.
 messages::ConfirmShardReply compare_unlisted_set(const messages::ShardRecord* record,
@@ -178,6 +213,11 @@ Task<Result<messages::ConfirmShardReply>> confirm_shard(
   calls.reserve(repairs.size());
   for (const ShardStep& repair : repairs) calls.push_back(send_repair(context, shard, repair));
   const std::vector<Status> results = co_await when_all(context.runtime, std::move(calls));
+  if (repairs.empty() && request.has_accepted_loss()) {
+    const Status stopped = co_await stop_lookups(context, shard);
+    if (!stopped.ok())
+      reply.set_difference("the suspension of its global indexes: " + stopped.error().message);
+  }
   if (repairs.empty()) co_return reply;
   const auto failure = std::ranges::find(results, false, &Status::ok);
   reply.set_difference(failure == results.end()

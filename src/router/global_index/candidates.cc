@@ -14,9 +14,15 @@ namespace {
 using messages::FindEntriesReply;
 using messages::FindEntriesRequest;
 
-// A document can change from one listed value to another between the reads of their shards. Two
-// equal passes show that none has.
+// Over several shards. After that many, the query does without the index.
 constexpr int max_pass_count = 4;
+
+enum class PassKind : std::uint8_t {
+  // Of several shards, it reads only the removal tokens.
+  first,
+  latest,
+  snapshot,
+};
 
 struct Choice {
   const GlobalIndexCache::Index* index = nullptr;
@@ -63,6 +69,8 @@ struct Pass {
   std::vector<std::string> document_keys;
   std::string last_entry_key;
   std::vector<ShardId> shards;
+  // Parallel to `shards`. See messages::FindEntriesReply.
+  std::vector<std::string> removal_tokens;
 };
 
 class Lookup {
@@ -74,7 +82,7 @@ class Lookup {
         dispatcher_(context, choice.index->entry_collection_name) {}
 
   // Fails with namespace_not_found if the index has been dropped.
-  Task<Result<Pass>> read_pass(bool reads_snapshot) {
+  Task<Result<Pass>> read_pass(PassKind kind) {
     while (true) {
       CO_ASSIGN_OR_RETURN(const CollectionView view, co_await dispatcher_.begin_attempt());
       if (!view.exists()) co_return make_error(ErrorCode::namespace_not_found, "no index");
@@ -86,7 +94,8 @@ class Lookup {
         FindEntriesRequest& request = requests[calls.size()];
         dispatcher_.fill_header(*view.table, part.shard, *request.mutable_header());
         copy_intervals(part.intervals, *request.mutable_intervals());
-        calls.push_back(call_shard(part.shard, request, reads_snapshot));
+        request.set_skips_entries(kind == PassKind::first && parts.size() > 1);
+        calls.push_back(call_shard(part.shard, request, kind == PassKind::snapshot));
         pass.shards.push_back(part.shard);
       }
       std::vector<Result<FindEntriesReply>> replies =
@@ -98,6 +107,7 @@ class Lookup {
         }
         std::ranges::move(*reply->mutable_document_keys(), std::back_inserter(pass.document_keys));
         if (!reply->last_entry_key().empty()) pass.last_entry_key = reply->last_entry_key();
+        pass.removal_tokens.push_back(std::move(*reply->mutable_removal_token()));
       }
       if (dispatcher_.has_failed_attempt()) continue;
       dispatcher_.record_progress();
@@ -109,22 +119,26 @@ class Lookup {
   // Returns nullopt if the entries keep changing.
   Task<Result<std::optional<Pass>>> read_entries() {
     const Transaction* const transaction = context_.transaction.get();
-    CO_ASSIGN_OR_RETURN(Pass pass, co_await read_pass(transaction != nullptr));
+    CO_ASSIGN_OR_RETURN(Pass pass, co_await read_pass(transaction != nullptr ? PassKind::snapshot
+                                                                             : PassKind::first));
     if (transaction != nullptr) {
       if (transaction->participants.empty()) co_return pass;
       // The entries of the transaction's own writes are later than its snapshot, and stay.
-      CO_ASSIGN_OR_RETURN(Pass latest, co_await read_pass(false));
+      CO_ASSIGN_OR_RETURN(Pass latest, co_await read_pass(PassKind::latest));
       if (!pass.last_entry_key.empty() || !latest.last_entry_key.empty()) co_return std::nullopt;
       std::ranges::move(latest.document_keys, std::back_inserter(pass.document_keys));
       sort_keys(pass.document_keys);
       co_return pass;
     }
+    // A document can change from one listed value to another between the reads of their shards. If
+    // the tokens of two passes are equal, the second has every holder of the moment between them.
     for (int count = 1; pass.shards.size() > 1 && pass.last_entry_key.empty(); ++count) {
       if (count == max_pass_count) co_return std::nullopt;
-      CO_ASSIGN_OR_RETURN(Pass next, co_await read_pass(false));
-      const bool is_stable = next.document_keys == pass.document_keys;
+      CO_ASSIGN_OR_RETURN(Pass next, co_await read_pass(PassKind::latest));
+      const bool is_stable = next.removal_tokens == pass.removal_tokens;
       pass = std::move(next);
       if (is_stable) break;
+      WAYBILL_PROBE(context_.services.runtime, "global_index_pass_repeated");
     }
     co_return pass;
   }

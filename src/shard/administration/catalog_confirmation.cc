@@ -17,6 +17,8 @@ messages::ConfirmShardRequest make_request(const LogContext& context) {
   messages::ConfirmShardRequest request;
   messages::ShardCatalog& catalog = *request.mutable_catalog() = describe_catalog(context);
   catalog.clear_dropped_incarnations();
+  request.set_has_accepted_loss(context.replica.get_replica_set().lossy_term() >
+                                context.catalog.get_confirmed_term());
   for (messages::ShardCatalog::Collection& collection : *catalog.mutable_collections()) {
     collection.mutable_metadata()->clear_indexes();
     collection.mutable_metadata()->clear_options();

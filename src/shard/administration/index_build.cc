@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <functional>
 
+#include "messages/global_index.h"
 #include "messages/lost_ranges.h"
 #include "shard/administration/operation_runner.h"
 #include "shard/administration/schema_changes.h"
@@ -303,6 +304,9 @@ class IndexBuild {
     record.clear_building_index_ids();
     record.clear_index_build_position();
     record.clear_backfill_position();
+    if (messages::is_entry_collection(metadata_.name()) &&
+        metadata_.required_backfill_number() == 0)
+      record.set_complete_term(to_underlying(context_.replica.get_last_position().term));
     for (const Index& index : schema->indexes.get_indexes()) {
       const std::uint64_t id = index.get_id();
       if (!contains_index(old_schema, id) || is_building(collection->record, id)) {

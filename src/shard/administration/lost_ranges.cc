@@ -1,7 +1,10 @@
 #include "shard/administration/lost_ranges.h"
 
+#include <ranges>
+
 #include "messages/global_index.h"
 #include "shard/administration/config_record.h"
+#include "shard/global_index/backfill.h"
 #include "shard/ownership/catalog_changes.h"
 #include "shard/state/paced_read.h"
 #include "shard/statistics/statistics.h"
@@ -194,7 +197,10 @@ Task<Result<std::string>> LostRangeLoader::clear_documents(const LoadIdentity& i
     while (!reader.is_complete()) {
       CO_ASSIGN_OR_RETURN(const std::vector<storage::KeyValue> entries,
                           co_await read_paced_chunk(context_.store, reader));
-      if (!entries.empty()) CO_RETURN_IF_ERROR(co_await remove_documents(identity, entries));
+      std::vector<std::string> keys;
+      std::ranges::transform(entries, std::back_inserter(keys), &storage::KeyValue::key);
+      CO_RETURN_IF_ERROR(
+          co_await remove_documents(identity, LostRanges::CLEARING, std::move(keys)));
       if (context_.runtime.get_monotonic_time() >= deadline)
         co_return reader.is_complete() ? interval.max : reader.get_position().substr(prefix.size());
     }
@@ -204,7 +210,9 @@ Task<Result<std::string>> LostRangeLoader::clear_documents(const LoadIdentity& i
 
 // One document at a time and not as a range, because an index build may run meanwhile.
 Task<Status> LostRangeLoader::remove_documents(const LoadIdentity& identity,
-                                               std::span<const storage::KeyValue> entries) {
+                                               LostRanges::Phase phase,
+                                               std::vector<std::string> storage_keys) {
+  if (storage_keys.empty()) co_return Status();
   WriteBatch write_batch(context_);
   const Collection* collection = nullptr;
   const WriteBatch::Step begin_step = [&]() -> Status {
@@ -212,15 +220,16 @@ Task<Status> LostRangeLoader::remove_documents(const LoadIdentity& identity,
     return {};
   };
   const WriteBatch::ItemStep stage_removal = [&](std::size_t index) -> Status {
-    // This request is a late duplicate, so the entries may be the load's own.
-    if (collection->record.lost_ranges().phase() != LostRanges::CLEARING) return {};
-    const std::string_view key = entries[index].key;
+    // This request is a late duplicate, so a later phase may have written the document.
+    if (collection->record.lost_ranges().phase() != phase) return {};
+    const std::string_view key = storage_keys[index];
     DocumentChange removal{.key = key.substr(collection->schema->document_prefix.size())};
     ASSIGN_OR_RETURN(removal.old_document, write_batch.read(key));
     if (!removal.old_document) return {};
     return document_writer_.stage_change(write_batch, *collection, removal, make_load_rules());
   };
-  CO_RETURN_IF_ERROR(co_await write_batch.run_slices(entries.size(), begin_step, stage_removal));
+  CO_RETURN_IF_ERROR(
+      co_await write_batch.run_slices(storage_keys.size(), begin_step, stage_removal));
   co_return co_await write_batch.wait_for_commit();
 }
 
@@ -253,6 +262,8 @@ Task<Result<messages::LoadDocumentsReply>> LostRangeLoader::load_documents(
     }
     items.push_back({prefix + key, storage::make_value(request.documents(index))});
   }
+  std::vector<std::string> storage_keys;
+  std::ranges::transform(items, std::back_inserter(storage_keys), &LoadItem::key);
   Refusals refusals;
   const auto stage_item = [&](WriteBatch& write_batch, const Collection& current,
                               const LoadItem& item) {
@@ -261,6 +272,16 @@ Task<Result<messages::LoadDocumentsReply>> LostRangeLoader::load_documents(
   const LoadTarget target{document_writer_.get_load_dictionaries(), find_collection, stage_item,
                           make_load_rules()};
   CO_RETURN_IF_ERROR(co_await shard::load_documents(context_, target, std::move(items)));
+  // The documents are stored first, so that a check of their holders finds them.
+  CO_ASSIGN_OR_RETURN(collection, find_collection());
+  CO_ASSIGN_OR_RETURN(Refusals duplicates,
+                      co_await add_loaded_holders(context_, document_writer_.get_entry_writer(),
+                                                  collection->schema, std::move(storage_keys)));
+  std::vector<std::string> duplicate_keys;
+  std::ranges::copy(duplicates | std::views::keys, std::back_inserter(duplicate_keys));
+  CO_RETURN_IF_ERROR(co_await remove_documents(request.identity(), LostRanges::LOADING,
+                                               std::move(duplicate_keys)));
+  refusals.merge(duplicates);
   messages::LoadDocumentsReply reply;
   reply.set_refused_count(refusals.size());
   if (!refusals.empty()) reply.set_first_refusal(refusals.begin()->second);

@@ -51,8 +51,10 @@ class LostRangeLoader {
   // which to continue, or key_space_max.
   Task<Result<std::string>> clear_documents(const messages::LoadIdentity& identity,
                                             std::string resume_key);
+  // Does nothing unless the load is in `phase`.
   Task<Status> remove_documents(const messages::LoadIdentity& identity,
-                                std::span<const storage::KeyValue> entries);
+                                messages::LostRanges::Phase phase,
+                                std::vector<std::string> storage_keys);
   // Adds to `refusals` instead of failing if an index refuses the document.
   Status stage_document(WriteBatch& write_batch, const Collection& collection, const LoadItem& item,
                         Refusals& refusals);

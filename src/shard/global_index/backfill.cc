@@ -1,4 +1,4 @@
-// The two passes over a shard's documents: one adds their entries, and the other verifies them.
+// The passes over a shard's documents, which add their entries or verify them.
 
 #include "shard/global_index/backfill.h"
 
@@ -62,6 +62,57 @@ void report_duplicate(Runtime& runtime, const Error& error) {
           "waybill_global_index_duplicates",
           "Duplicates of unique keys that this process has met in rebuilds of global indexes.")
       .add_value(1);
+}
+
+std::vector<const GlobalIndex*> list_unique_indexes(const Schema& schema) {
+  std::vector<const GlobalIndex*> indexes;
+  for (const GlobalIndex& index : schema.global_indexes) {
+    if (index.is_unique()) indexes.push_back(&index);
+  }
+  return indexes;
+}
+
+// Gets the duplicate_key error of an addition. Returns true to add it anyway, and false to omit it.
+using DuplicateHandler = std::function<Result<bool>(const Addition&, Error)>;
+
+// Empties batch.additions. It omits the keys that their documents have lost meanwhile.
+Task<Status> add_batch_holders(LogContext& context, EntryWriter& entry_writer, KeyBatch& batch,
+                               DuplicateHandler handle_duplicate, MonotonicTime deadline) {
+  Runtime& runtime = context.runtime;
+  const Schema& schema = *batch.schema;
+  Backoff backoff(10ms, 1s);
+  while (true) {
+    // It needs no claim: a check releases a document only while it lacks the key, and the write
+    // that brings the key back adds the holder itself.
+    EntryWriter::AdditionOptions options{.version = runtime.generate_hybrid_time(),
+                                         .is_backfill = true};
+    const Status status = co_await entry_writer.add_holders(
+        batch.schema, batch.additions, options, runtime.get_deadline_after(batch_timeout));
+    if (!status.ok() && !is_internal_code(status.error().code)) co_return status;
+    for (Addition& addition : std::exchange(batch.additions, {})) {
+      if (addition.state == Addition::State::added) continue;
+      CO_ASSIGN_OR_RETURN(const storage::Value document,
+                          co_await reread_document(context.store, schema, addition));
+      if (!document) continue;
+      // A transaction may be handing the key over.
+      if (addition.state == Addition::State::duplicate &&
+          context.catalog.get_locks().find_holder(
+              schema.make_document_key(addition.document_key)) == nullptr) {
+        CO_ASSIGN_OR_RETURN(
+            addition.accepts_duplicate,
+            handle_duplicate(addition,
+                             addition.index->get_local_form().describe_duplicate(
+                                 schema.name, addition.index_key, DocumentView(*document))));
+        if (!addition.accepts_duplicate) continue;
+      }
+      addition.state = Addition::State::pending;
+      batch.additions.push_back(std::move(addition));
+    }
+    if (batch.additions.empty()) co_return Status();
+    if (runtime.get_monotonic_time() >= deadline)
+      co_return status.ok() ? make_locked_error() : status;
+    co_await backoff.wait(runtime);
+  }
 }
 
 struct Findings {
@@ -132,40 +183,74 @@ Task<Result<std::vector<std::string>>> keep_current_keys(storage::Store& store,
 
 Task<Status> backfill_batch(LogContext& context, EntryWriter& entry_writer, DocumentCursor& cursor,
                             std::vector<const GlobalIndex*> indexes, bool is_checked) {
-  Runtime& runtime = context.runtime;
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<KeyBatch> batch,
                       co_await read_keys(context, cursor, std::move(indexes), is_checked));
-  const Schema& schema = *batch->schema;
-  Backoff backoff(10ms, 1s);
-  while (true) {
-    // It needs no claim: a check releases a document only while it lacks the key, and the write
-    // that brings the key back adds the holder itself.
-    EntryWriter::AdditionOptions options{.version = runtime.generate_hybrid_time(),
-                                         .is_backfill = true};
-    const Status status = co_await entry_writer.add_holders(
-        batch->schema, batch->additions, options, runtime.get_deadline_after(batch_timeout));
-    if (!status.ok() && !is_internal_code(status.error().code)) co_return status;
-    for (Addition& addition : std::exchange(batch->additions, {})) {
-      if (addition.state == Addition::State::added) continue;
-      CO_ASSIGN_OR_RETURN(const storage::Value document,
-                          co_await reread_document(context.store, schema, addition));
-      if (!document) continue;
-      // A transaction may be handing the key over.
-      if (addition.state == Addition::State::duplicate &&
-          context.catalog.get_locks().find_holder(
-              schema.make_document_key(addition.document_key)) == nullptr) {
-        Error error = addition.index->get_local_form().describe_duplicate(
-            schema.name, addition.index_key, DocumentView(*document));
-        if (is_checked) co_return error;
-        report_duplicate(runtime, error);
-        addition.accepts_duplicate = true;
-      }
-      addition.state = Addition::State::pending;
-      batch->additions.push_back(std::move(addition));
+  const DuplicateHandler handle_duplicate = [&](const Addition& /*addition*/,
+                                                Error error) -> Result<bool> {
+    if (is_checked) return error;
+    report_duplicate(context.runtime, error);
+    return true;
+  };
+  co_return co_await add_batch_holders(context, entry_writer, *batch, handle_duplicate,
+                                       no_deadline);
+}
+
+Task<Result<std::map<std::string, std::string>>> add_loaded_holders(
+    LogContext& context, EntryWriter& entry_writer, std::shared_ptr<const Schema> schema,
+    std::vector<std::string> storage_keys) {
+  std::map<std::string, std::string> refusals;
+  KeyBatch batch{schema};
+  for (const GlobalIndex& index : schema->global_indexes) batch.indexes.push_back(&index);
+  if (batch.indexes.empty()) co_return refusals;
+  const DuplicateHandler handle_duplicate = [&](const Addition& addition,
+                                                const Error& error) -> Result<bool> {
+    refusals.emplace(schema->make_document_key(addition.document_key), error.message);
+    return false;
+  };
+  const MonotonicTime deadline = get_request_deadline(context.runtime);
+  for (const std::string& key : storage_keys) {
+    CO_ASSIGN_OR_RETURN(const storage::Value document, co_await context.store.get(key));
+    if (document)
+      CO_RETURN_IF_ERROR(batch.add_document(key.substr(schema->document_prefix.size()), *document));
+    if (batch.additions.size() >= max_batch_key_count || &key == &storage_keys.back()) {
+      CO_RETURN_IF_ERROR(
+          co_await add_batch_holders(context, entry_writer, batch, handle_duplicate, deadline));
     }
-    if (batch->additions.empty()) co_return Status();
-    co_await backoff.wait(runtime);
+    co_await yield_if_needed(context.runtime);
   }
+  co_return refusals;
+}
+
+Task<Result<messages::RestoreHoldersReply>> restore_holders(
+    GlobalIndexContext& context, const messages::RestoreHoldersRequest& request) {
+  TransactionContext& shard = context.shard;
+  CO_ASSIGN_OR_RETURN(const replication::Term term, shard.replica.check_primary());
+  const std::array intervals{decode_interval(request.interval())};
+  const KeyAccess access{.intervals = intervals, .ignores_loss = true};
+  OwnershipCheck& ownership_check = shard.read_context.ownership_check;
+  const MonotonicTime deadline = ownership_check.get_deadline(request.header());
+  CO_ASSIGN_OR_RETURN(const Collection* collection,
+                      co_await ownership_check.admit_request(request.header(), access, deadline));
+  std::vector<const GlobalIndex*> indexes = list_unique_indexes(*collection->schema);
+  std::vector<KeyInterval> kept_intervals =
+      document::subtract_interval_sets(intervals, collection->lost.get_intervals());
+  messages::RestoreHoldersReply reply;
+  if (!indexes.empty() && !kept_intervals.empty()) {
+    DocumentCursor cursor(collection->schema, std::move(kept_intervals));
+    cursor.enable_streaming();
+    CO_ASSIGN_OR_RETURN(const std::shared_ptr<KeyBatch> batch,
+                        co_await read_keys(shard, cursor, std::move(indexes), false));
+    if (!cursor.is_complete()) reply.set_resume_key(cursor.get_position());
+    // These documents are served already. The rebuild reports their duplicates.
+    for (Addition& addition : batch->additions) addition.accepts_duplicate = true;
+    CO_RETURN_IF_ERROR(
+        co_await add_batch_holders(shard, context.entry_writer, *batch, {}, deadline));
+  }
+  // The documents must not have moved meanwhile.
+  CO_RETURN_IF_ERROR(co_await ownership_check.admit_request(request.header(), access, deadline));
+  CO_RETURN_IF_ERROR(
+      co_await shard.replica.confirm_primary(term, get_request_deadline(shard.runtime)));
+  co_return reply;
 }
 
 Task<Result<messages::VerifyEntriesReply>> verify_entries(
@@ -195,9 +280,10 @@ Task<Result<messages::VerifyEntriesReply>> verify_entries(
   if (!cursor.is_complete()) reply.set_resume_key(cursor.get_position());
   std::vector<Addition> suspects = std::move(batch->additions);
   for (int count = 0; count < confirmation_count; ++count) {
-    CO_ASSIGN_OR_RETURN(Findings findings,
-                        co_await compare_entries(context.entry_writer.get_owner_client(), *schema,
-                                                 std::move(suspects), deadline));
+    CO_ASSIGN_OR_RETURN(
+        Findings findings,
+        co_await compare_entries(context.entry_writer.get_owner_client(), *schema,
+                                 std::move(suspects), get_request_deadline(shard.runtime)));
     CO_ASSIGN_OR_RETURN(const std::vector<std::string> missing_ids,
                         co_await keep_current_keys(shard.store, *schema, findings.missing));
     CO_ASSIGN_OR_RETURN(const std::vector<std::string> duplicate_ids,

@@ -12,4 +12,11 @@ namespace waybill::shard {
 Task<Status> backfill_batch(LogContext& context, EntryWriter& entry_writer, DocumentCursor& cursor,
                             std::vector<const GlobalIndex*> indexes, bool is_checked);
 
+// For documents that a load of lost ranges has committed, given with their storage keys: adds them
+// to the entries of all indexes. Returns an error message, by storage key, for each that has
+// a key of another document. The caller must delete those.
+Task<Result<std::map<std::string, std::string>>> add_loaded_holders(
+    LogContext& context, EntryWriter& entry_writer, std::shared_ptr<const Schema> schema,
+    std::vector<std::string> storage_keys);
+
 }  // namespace waybill::shard

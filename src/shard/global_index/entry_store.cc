@@ -24,10 +24,12 @@ bool is_covered(const Item& item, const EntryHolder& holder, HolderCheckResult::
 }
 
 // Returns the holders of WriteEntriesReply.Result.
-std::vector<EntryHolder> apply_item(const Item& item, std::vector<EntryHolder>& holders) {
-  std::erase_if(holders, [&](const EntryHolder& holder) {
+std::vector<EntryHolder> apply_item(const Item& item, std::vector<EntryHolder>& holders,
+                                    RemovalCounters& removal_counters) {
+  const auto is_released = [&](const EntryHolder& holder) {
     return is_covered(item, holder, HolderCheckResult::RELEASED);
-  });
+  };
+  if (std::erase_if(holders, is_released) > 0) removal_counters.record_removal(item.key());
   if (!item.has_holder()) return holders;
   const EntryHolder& added = item.holder();
   std::vector<EntryHolder> rivals = holders;
@@ -56,7 +58,9 @@ bool has_released_holder(TransactionContext& context, const Schema& schema, cons
   const std::array<KeyInterval, 1> keys{{{item.key(), get_next_key(item.key())}}};
   const std::string storage_key = schema.make_document_key(item.key());
   context.history.keep_recording();
-  if (!context.history.check_readable(snapshot, schema, keys).ok()) return true;
+  if (context.catalog.has_anticipated_move() ||
+      !context.history.check_readable(snapshot, schema, keys).ok())
+    return true;
   std::optional<storage::Value> entry =
       context.history.find_document(snapshot, storage_key).value();
   if (!entry && !context.overlay.find_value(storage_key)) return false;
@@ -70,7 +74,7 @@ bool has_released_holder(TransactionContext& context, const Schema& schema, cons
   return is_released;
 }
 
-Status stage_item(TransactionContext& context, WriteBatch& write_batch, std::uint64_t snapshot_time,
+Status stage_item(GlobalIndexContext& context, WriteBatch& write_batch, std::uint64_t snapshot_time,
                   const Collection& collection, const Item& item,
                   messages::WriteEntriesReply& reply) {
   const std::optional<std::string> id = messages::decode_entry_id(item.key());
@@ -86,15 +90,15 @@ Status stage_item(TransactionContext& context, WriteBatch& write_batch, std::uin
     });
   }
   if (snapshot_time != 0 && item.is_exclusive() &&
-      has_released_holder(context, *collection.schema, item, snapshot_time, holders)) {
+      has_released_holder(context.shard, *collection.schema, item, snapshot_time, holders)) {
     reply.add_results()->set_has_released_holder(true);
     return {};
   }
-  const std::vector<EntryHolder> reported = apply_item(item, holders);
+  const std::vector<EntryHolder> reported = apply_item(item, holders, context.removal_counters);
   storage::Value entry =
       holders.empty() ? nullptr : storage::make_value(encode_entry(*id, holders));
   if (entry && old_entry ? *entry != *old_entry : entry != old_entry) {
-    RETURN_IF_ERROR(context.document_writer.stage_document_write(
+    RETURN_IF_ERROR(context.shard.document_writer.stage_document_write(
         write_batch, collection,
         {item.key(), std::move(old_entry), std::move(entry), /*is_replacement=*/true}));
   }
@@ -102,11 +106,33 @@ Status stage_item(TransactionContext& context, WriteBatch& write_batch, std::uin
   return {};
 }
 
+// True from an accepted loss of log entries until the index has been rebuilt.
+bool may_lack_holders(const LogContext& context, const Collection& collection) {
+  return collection.record.metadata().required_backfill_number() > 1 &&
+         context.replica.get_replica_set().lossy_term() > collection.record.complete_term();
+}
+
 Status check_complete(const Catalog& catalog, const messages::RequestHeader& header) {
   const Collection* collection = catalog.find_collection(IncarnationId{header.incarnation()});
   if (collection == nullptr || collection->record.metadata().required_backfill_number() == 0)
     return {};
   return make_error(ErrorCode::index_not_found, "the global index is being built");
+}
+
+// See FindEntriesReply.removal_token. Another primary or owner may have removed any holder.
+Result<std::string> make_removal_token(const GlobalIndexContext& context, const Schema& schema,
+                                       std::span<const KeyInterval> intervals) {
+  ASSIGN_OR_RETURN(const replication::Term term, context.shard.replica.check_primary());
+  const Collection* const collection = context.shard.catalog.find_collection(schema.incarnation);
+  if (collection == nullptr)
+    return make_error(ErrorCode::index_not_found, "the global index has been dropped");
+  std::string token;
+  for (const std::uint64_t part :
+       {context.shard.replica.get_replica_set().id(), to_underlying(term),
+        collection->record.shard_version(), context.removal_counters.sum_counts(intervals)}) {
+    append_little_endian(token, part);
+  }
+  return token;
 }
 
 Task<Status> read_entries(storage::Store& store, const storage::Snapshot& snapshot,
@@ -155,8 +181,10 @@ Task<Result<messages::WriteEntriesReply>> write_entries(
   const ItemStager stage = [&](WriteBatch& write_batch, const Collection& collection,
                                int index) -> Status {
     const Item& item = request.items(index);
+    if (!access.ignores_loss && may_lack_holders(context.shard, collection))
+      return make_error(ErrorCode::range_lost, "{} may lack entries", collection.schema->name);
     RETURN_IF_ERROR(
-        stage_item(context.shard, write_batch, request.snapshot_time(), collection, item, reply));
+        stage_item(context, write_batch, request.snapshot_time(), collection, item, reply));
     context.shard.read_context.statistics.record_operation(collection.schema->incarnation,
                                                            item.key());
     return Status();
@@ -188,6 +216,11 @@ Task<Result<messages::FindEntriesReply>> find_entries(GlobalIndexContext& contex
   const std::shared_ptr<const Schema> schema = collection->schema;
   shard.read_context.statistics.record_operation(schema->incarnation, intervals.front().min);
   messages::FindEntriesReply reply;
+  if (request.skips_entries()) {
+    CO_ASSIGN_OR_RETURN(*reply.mutable_removal_token(),
+                        make_removal_token(context, *schema, intervals));
+    co_return reply;
+  }
   if (!snapshot && request.has_points() && intervals.size() == 1) {
     // Unlike a snapshot, it uses the cache. Ownership must hold for the state that it has read.
     const std::string key = schema->make_document_key(intervals.front().min);
@@ -204,8 +237,10 @@ Task<Result<messages::FindEntriesReply>> find_entries(GlobalIndexContext& contex
     CO_RETURN_IF_ERROR(co_await read_entries(shard.store, *snapshot, *schema, request, reply));
     snapshot.reset();
   }
-  if (!request.has_snapshot())
-    CO_RETURN_IF_ERROR(co_await shard.replica.confirm_primary(term, deadline));
+  if (request.has_snapshot()) co_return reply;
+  CO_ASSIGN_OR_RETURN(*reply.mutable_removal_token(),
+                      make_removal_token(context, *schema, intervals));
+  CO_RETURN_IF_ERROR(co_await shard.replica.confirm_primary(term, deadline));
   co_return reply;
 }
 

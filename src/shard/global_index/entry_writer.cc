@@ -137,6 +137,7 @@ Task<Result<bool>> EntryWriter::attempt_additions(const Schema& schema,
   check.mutable_header()->set_incarnation(to_underlying(schema.incarnation));
   check.set_index_id(index.get_id());
   check.set_priority_time(to_underlying(options.priority_time));
+  check.set_ignores_loss(options.is_backfill);
   if (options.transaction != nullptr) {
     check.set_transaction_id(options.transaction->context().transaction_id());
     *check.mutable_participant_set_ids() = options.transaction->participant_set_ids();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "shard/global_index/entry_writer.h"
+#include "shard/global_index/removal_counters.h"
 #include "shard/read/reads.h"
 #include "shard/transaction/transaction_context.h"
 
@@ -12,6 +13,7 @@ class WriteBatch;
 struct GlobalIndexContext {
   TransactionContext& shard;
   EntryWriter& entry_writer;
+  RemovalCounters removal_counters;
 };
 
 // The handlers of messages/global_index.proto.
@@ -23,6 +25,8 @@ Task<Result<messages::CheckHoldersReply>> check_holders(
     GlobalIndexContext& context, const messages::CheckHoldersRequest& request);
 Task<Result<messages::VerifyEntriesReply>> verify_entries(
     GlobalIndexContext& context, const messages::VerifyEntriesRequest& request);
+Task<Result<messages::RestoreHoldersReply>> restore_holders(
+    GlobalIndexContext& context, const messages::RestoreHoldersRequest& request);
 
 // The primary's task that slowly checks the holders of its entries, and removes those that a
 // failover or an outage has left. It never returns.

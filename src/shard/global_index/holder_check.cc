@@ -56,7 +56,9 @@ bool has_write_conflict(TransactionContext& context, const CheckHoldersRequest& 
   snapshot.set_snapshot_time(to_underlying(id->snapshot_time));
   const std::array<KeyInterval, 1> keys{{{key, get_next_key(key)}}};
   context.history.keep_recording();
-  return !context.history.check_readable(snapshot, schema, keys).ok() ||
+  // The history learns of a range's arrival when its entry is applied.
+  return context.catalog.has_anticipated_move() ||
+         !context.history.check_readable(snapshot, schema, keys).ok() ||
          context.history.is_changed_after(id->snapshot_time, storage_key) ||
          context.overlay.find_value(storage_key).has_value();
 }
@@ -95,7 +97,7 @@ Task<Result<messages::CheckHoldersReply>> check_holders(GlobalIndexContext& cont
                                                         const CheckHoldersRequest& request) {
   replication::Replica& replica = context.shard.replica;
   CO_ASSIGN_OR_RETURN(const replication::Term term, replica.check_primary());
-  KeyAccess access;
+  KeyAccess access{.ignores_loss = request.ignores_loss()};
   HybridTime time = replica.get_applied_time();
   for (const CheckHoldersRequest::Item& item : request.items()) {
     access.keys.push_back(item.key());

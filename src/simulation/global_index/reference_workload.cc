@@ -248,7 +248,7 @@ Task<> ReferenceWorkload::look_up_documents(Writer& writer) {
 
 Task<> ReferenceWorkload::work_on_jobs(Writer& writer) {
   const std::int64_t number = ++last_number_;
-  std::string fields = random_.draw_boolean(0.55)
+  std::string fields = random_.draw_boolean(0.45)
                            ? fmt::sprintf(
                                  "'insert': 'parcels', 'documents': [{'_id': %d, 'depot': %d, "
                                  "'code': %d, 'phones': %d}]",
@@ -257,6 +257,11 @@ Task<> ReferenceWorkload::work_on_jobs(Writer& writer) {
                                  "'findAndModify': 'parcels', 'query': {'phones': %d}, 'update': "
                                  "{'$set': {'phones': [], 'taker': %d}}",
                                  job_phone, number);
+  co_await run_write(writer.client, fields);
+  if (!random_.draw_boolean(0.3)) co_return;
+  // By then, the job that it has taken may be no candidate any more.
+  co_await sleep_for(cluster_.get_client_runtime(), random_.draw_duration(1ms, 300ms));
+  writer.client.session.reuse_transaction_number();
   co_await run_write(writer.client, std::move(fields));
 }
 
