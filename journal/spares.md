@@ -66,3 +66,8 @@ We also suspected that trimming outruns a rebuild when the log holds 32 KiB. A s
 ## Cost
 
 Without spares, the config primary asks each member for its status every 10 s; with them, every second.
+
+## A former spare that loses its disk as primary
+
+It restarts as a spare, which answered every request of its former set with `command_not_found`. A client takes that for the answer of a primary of an earlier release, and so never looked for another. The spare's own client could be one of them,
+so it never got its role back. Two of 7,000 simulator seeds showed that. A node without a set now refuses as `recovering`.

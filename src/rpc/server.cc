@@ -182,6 +182,11 @@ class Server::Connection final : ServerConnection::Dispatcher,
   Result<CallPool*> find_call_pool(std::uint16_t method_id) const {
     const auto& pools = server_.call_pools_;
     if (method_id < pools.size() && pools[method_id]) return pools[method_id].get();
+    // A former spare that has lost its disk must not look like a primary of an earlier release.
+    if (server_.identity_.set_name.empty()) {
+      return make_error(ErrorCode::recovering, "{} is in no replica set, and refuses method_id={}",
+                        server_.identity_.member_name, method_id);
+    }
     return make_error(ErrorCode::command_not_found, "{} does not serve method_id={}",
                       server_.identity_.member_name, method_id);
   }

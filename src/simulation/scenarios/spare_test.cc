@@ -2,6 +2,7 @@
 
 #include "messages/spare_methods.h"
 #include "replication/membership.h"
+#include "replication/methods.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace waybill::simulation {
@@ -170,6 +171,31 @@ TEST_F(SpareScenario, FormerSpareThatLosesItsDiskResumesItsRole) {
     spare.start();
     wait_until("the spare serves", [&] { return spare.is_serving(); });
     EXPECT_EQ(spare.get_status().replica_set().name(), set_name);
+  }
+}
+
+TEST_F(SpareScenario, FormerSpareThatLosesItsDiskAsPrimaryFailsNoRequest) {
+  for (const char* set_name : {"shard0", "config"}) {
+    Process& dead = *get_followers(set_name)[0];
+    dead.kill();
+    Process& spare = wait_for_fourth_member(set_name, false);
+    wait_for_replacement(dead);
+    cluster_.get_set_client(set_name).update_replica_set(get_members(set_name));
+    replication::TransferRequest transfer;
+    transfer.set_term(wait_for_primary(set_name).get_status().term());
+    transfer.set_successor_name(spare.get_name());
+    ASSERT_TRUE(send_request(replication::transfer_leadership_method, transfer, set_name).ok());
+    wait_until("the spare is primary", [&] { return spare.is_primary(); });
+    ASSERT_TRUE(send_request(replication::get_log_time_method, {}, set_name).ok());
+    MessageRule& polls = intercept_requests(spare_methods::poll_assignment.id, MessageAction::drop);
+    spare.kill();
+    spare.wipe_disk();
+    spare.start();
+    world_.run_for(1s);
+    // This client still takes it for the primary.
+    EXPECT_TRUE(send_request(replication::get_log_time_method, {}, set_name).ok());
+    polls.release();
+    wait_until("the spare serves", [&] { return spare.is_serving(); });
   }
 }
 
