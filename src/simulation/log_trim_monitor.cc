@@ -5,6 +5,7 @@
 #include "messages/change_reader.h"
 #include "replication/log/segment.h"
 #include "shard/state/fragment_log.h"
+#include "shard/transaction/transaction_keys.h"
 
 namespace waybill::simulation {
 namespace {
@@ -61,6 +62,18 @@ HybridTime read_start_time(Process& member) {
   return is_complete ? std::min(start_time, applied_time) : applied_time;
 }
 
+// A shard also needs its records of late commits. They expire on all members together, so one with
+// a longer log than the primary's loses history too, but only beyond log_retention.
+HybridTime read_expiry_time(Process& member, Duration log_retention) {
+  const Result<storage::Value> horizon =
+      member.get_node().get_store()->get_snapshot().get(shard::late_commit_horizon_key);
+  if (member.get_set_name() == config_set_name || !horizon.ok()) return {};
+  const Duration applied_time =
+      get_seconds(member.get_node().get_replica()->get_applied_time()) * 1s;
+  const WallTime retention_start(std::max(applied_time - log_retention, Duration::zero()));
+  return std::min(shard::decode_time(*horizon), make_hybrid_time(retention_start));
+}
+
 }  // namespace
 
 LogTrimMonitor::LogTrimMonitor(Cluster& cluster, const Recorder& recorder)
@@ -93,6 +106,9 @@ void LogTrimMonitor::sample_replica_set(Process& refusing_member) {
   }
   HybridTime& set_time = start_time_by_set_[refusing_member.get_set_name()];
   set_time = std::max(set_time, earliest_time.value_or(set_time));
+  if (!refusing_member.is_serving()) return;
+  const Duration log_retention = cluster_.get_settings().replication.log_retention;
+  set_time = std::max(set_time, read_expiry_time(refusing_member, log_retention));
 }
 
 void LogTrimMonitor::record_recoveries(const Message& reply) {

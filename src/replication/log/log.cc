@@ -106,7 +106,8 @@ void Log::append_entry(EntryPointer entry) {
 
 Duration Log::get_age_after(LogIndex index) const {
   if (std::max(index + 1, cache_.get_first_index()) > get_last_index()) return {};
-  return runtime_.get_monotonic_time() - cache_.get_append_time_after(index);
+  // The append time is the scheduler's, which a simulation may advance beyond the clock.
+  return std::max(runtime_.get_monotonic_time() - cache_.get_append_time_after(index), Duration());
 }
 
 void Log::truncate_from(LogIndex index) {
