@@ -19,6 +19,7 @@ was still running in the first case, and the damaged record was still in the fil
 | A follower that is behind | The commit index in the last heartbeat | No |
 | A former primary | What each follower had acknowledged, and so that a disk is old | No |
 | A router | The time of each write that it acknowledged, and the term of the last primary | No |
+| A non-voting member | The time of its last applied entry | As far as its store is written back |
 | The config service | The term and the applied time, polled and logged every 2 s | Yes |
 
 All of them are lower bounds, so they travel as one message, `CommitEvidence`, in every vote. Only an election by every member consults it; any other has a quorum
@@ -26,7 +27,7 @@ of validated disks. A recovering shard member already had to ask the config serv
 
 | Option | Outcome |
 |---|---|
-| Routers attach their bound to the questions for the primary | An idle router asks none, and the election takes 200 ms. |
+| Routers attach their bound to the questions for the primary | An idle router asks none, and the election takes 200 ms. Added later beside the relay, for a router that is cut off from the config service. |
 | A commit position in every reply frame | Exact, but costs bytes and time on every request. A write's reply already has its entry's time. |
 | The time alone | A paused former primary appends one entry when it resumes, which is later than the lost ones. Hence the term. |
 | The index alone | It falls after an accepted loss, so old evidence would stop the set for good. The term and the time rise. |
@@ -35,6 +36,8 @@ of validated disks. A recovering shard member already had to ask the config serv
 
 The config service's poll is a status request, because a question for the primary ends a shard's idle state. It logs nothing while no bound rises, and the entry is no version of the catalog, which
 the shards would have to log in turn.
+
+A non-voting member had no part in this, because it has no vote. The voters elected a primary without a write that the running copy held. A recovering member now asks its set's learners before it votes, for at most 1 s.
 
 ## A damaged last batch
 
@@ -49,7 +52,8 @@ Let a shard acknowledge a write through router R at time t, with its third membe
 other disks return as they were before t. Every disk and every process is then in a state that it would also have had if the power had failed just before t. In that history the set must resume by itself, and no
 algorithm that is a function of these states can refuse in one and serve in the other. Only the client knows. The same holds for a last batch that is erased without a trace.
 
-The window is 2 s while the config service has a primary that reaches the shard. An unreachable router is treated as a dead one, because routers are not registered and may be gone for good.
+The window is 2 s while the config service has a primary that reaches the shard. A router that neither answers the config service nor calls the shard before the election is treated as a dead one, because routers are not registered and may be gone for good.
+An inode number or a creation time would reveal a copied directory, but not a block-level snapshot, and a copy of a current disk is a documented procedure. We did not use them.
 `docs/guarantees.md` states this as an assumption.
 
 ## The config service's own disks
@@ -65,5 +69,9 @@ Its witnesses are the shards, which log the catalog's version and refute a catal
 It costs one entry on one or two shards before the reply, and a catalog command now fails with code 262 while no shard answers, or only one of three or more. The change is stored all the same. A command that finds
 nothing to change waits too, because it may be the repeat of one that failed in this way. The balancer's switch, which had no version, now has one.
 
-A new shard is no witness of its own addition, since the old catalog would not ask it. For the first shard that leaves none, so a catalog without shards listens for 2 s to the reports that the owners of ranges
-send anyway. Only a cluster that has never had a collection can still forget a user or its first `addShard`.
+A new shard is no witness of its own addition, since the old catalog would not ask it. For the first shard that leaves none, so a catalog without shards first listened for 2 s to the reports that the owners of ranges
+send anyway. That missed a shard without a collection, a shard that was down, and the users of a cluster without a shard. Such a catalog now waits for `accept-loss config` after a reboot of the majority. Only a deployment that reboots between
+`cluster init` and its first `addShard` needs that step for nothing.
+
+A tester (a model) then removed one of three shards while a second was down. One witness sufficed for the two that remained, but the old catalog listed three and accepted any two confirmations, so an acknowledged insert was not found.
+Additions had the same flaw from the next command on. This is the problem of a membership change, and has its solution: the catalog keeps the former list until a quorum of that list has logged the change, and until then no version counts as logged.

@@ -31,8 +31,3 @@ with their next election, and make the survivor follow their history.
 | Rely on the refusal that names the newer membership | It races with the other lost member's vote, and can be dropped. |
 | Ignore every removed member | A removal may be uncommitted, or be given up by `trust-disk`. That member can then be the rightful primary. |
 | **Raise the membership version to the next multiple of 2^32, and refuse non-members from below it** | Chosen. The version had to jump anyway, above changes that only the lost members know. The refusal states no term. |
-
-## A clean reboot while another member is down
-
-We did not find a safe way to resume. A record of a clean shutdown is on the disk, so an old copy of that disk has it too. The evidence of [other nodes](commit_evidence.md) is only a lower bound, and the absent member may hold
-writes beyond it. `cluster status` therefore names the command, and `can-stop` warns beforehand.

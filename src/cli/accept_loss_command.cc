@@ -71,6 +71,18 @@ Error make_no_loss_error(const std::string& set_name) {
                     set_name);
 }
 
+Status accept_empty_catalog(const ClusterArguments& arguments, Administrator& administrator) {
+  RETURN_IF_ERROR(administrator.accept_empty_catalog(/*is_check=*/true));
+  RETURN_IF_ERROR(confirm_action(
+      arguments,
+      "The config service has restarted with a catalog that lists no shard. If its disks are old, "
+      "every user and shard that was added since is given up. If they are current, nothing is "
+      "lost."));
+  RETURN_IF_ERROR(administrator.accept_empty_catalog(/*is_check=*/false));
+  fmt::print("The config service accepts addShard.\n");
+  return {};
+}
+
 Status accept_lost_ranges(const ClusterArguments& arguments, Administrator& administrator,
                           const std::string& shard_name) {
   RealRuntime& runtime = administrator.get_runtime();
@@ -114,7 +126,7 @@ Status accept_loss(const ClusterArguments& arguments) {
         }
         if (survivor) return accept_lost_entries(arguments, administrator, replica_set, *survivor);
         if (replica_set.name() == node::config_set_name)
-          return make_no_loss_error(replica_set.name());
+          return accept_empty_catalog(arguments, administrator);
         return accept_lost_ranges(arguments, administrator, replica_set.name());
       },
       /*may_use_settings=*/true);

@@ -252,6 +252,13 @@ Result<messages::ClusterDescription> Administrator::finalize_upgrade(
   return call_lifecycle_method(messages::cluster_methods::finalize_upgrade, request);
 }
 
+Status Administrator::accept_empty_catalog(bool is_check) {
+  messages::AcceptEmptyCatalogRequest request;
+  request.set_is_check(is_check);
+  return discard_value(
+      call_lifecycle_method(messages::cluster_methods::accept_empty_catalog, request));
+}
+
 Result<messages::ListShardsReply> Administrator::list_current_shards() {
   messages::ListShardsRequest request;
   // The registration waits for that, except for a lost shard.

@@ -46,6 +46,8 @@ class Administrator {
   Result<messages::ClusterDescription> initialize_cluster();
   Result<messages::ClusterDescription> finalize_upgrade(
       const std::vector<std::string>& lost_shard_names);
+  // See AcceptEmptyCatalogRequest.
+  Status accept_empty_catalog(bool is_check);
 
   Status register_shard(const replication::ReplicaSet& shard);
   // Replaces the registered set of that name. See AddShardRequest.accepts_data_loss.

@@ -78,6 +78,10 @@ Task<std::string> ClusterObserver::describe_members() {
                                      runtime_.get_deadline_after(timeout));
   }
 
+  // Only the primary knows that the catalog awaits a confirmation.
+  const messages::ListShardsReply primary_list =
+      co_await ask_config_primary(messages::config_methods::list_shards, reports);
+  if (!primary_list.refusal().empty()) known_shards_.set_refusal(primary_list.refusal());
   const messages::ListSparesReply spares = co_await list_spares(reports);
   const messages::ListSettingsReply settings = co_await list_settings(reports);
 

@@ -267,6 +267,7 @@ Task<> Node::shut_down() {
     // Keeps voting for the successor, and redirecting routers to it.
     co_await sleep_for(runtime_, settings_.replication.get_heartbeat_interval());
   }
+  co_await replica_->deposit_marker();
 }
 
 }  // namespace waybill::node

@@ -30,11 +30,12 @@ void permit_read_only_methods(rpc::Server& server) {
   server.permit_read_only_callers(
       replication::hold_snapshot_method,
       [](replication::HoldSnapshotRequest& request) { request.clear_member_name(); });
-  // These fields make a primary hand over, and tell a recovering member its set.
+  // These fields make a primary hand over, and tell a recovering member about its set.
   server.permit_read_only_callers(replication::find_primary_method,
                                   [](replication::FindPrimaryRequest& request) {
                                     request.clear_silent_names();
                                     request.clear_known_members();
+                                    request.clear_commit_evidence();
                                   });
   // Without an action, it lists the routers.
   server.permit_read_only_callers(

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include <cstdlib>
+#include <set>
 
 #include "replication/methods.h"
 #include "replication/testing/test_set.h"
@@ -14,8 +15,10 @@ constexpr int writer_count = 3;
 // Runs writers against a set while one seed draws its options and its faults.
 class FaultRun {
  public:
-  explicit FaultRun(std::uint64_t seed)
-      : set_(draw_options(seed), seed), writers_(set_.get_client_runtime()) {}
+  FaultRun(std::uint64_t seed, bool has_clean_shutdowns)
+      : has_clean_shutdowns_(has_clean_shutdowns),
+        set_(draw_options(seed), seed),
+        writers_(set_.get_client_runtime()) {}
 
   void run_faults() {
     auto& conditions = set_.get_world().get_fabric().get_conditions();
@@ -74,6 +77,9 @@ class FaultRun {
 
   // Returns true on a violation.
   bool check_invariants() {
+    for (const std::string& name : set_.list_others("")) {
+      if (set_.get_replica(name).is_serving()) admitted_names_.insert(name);
+    }
     const std::string newest = set_.find_primary();
     for (const std::string& name : set_.list_others(newest)) {
       TestMember& member = set_.get_member(name);
@@ -104,6 +110,7 @@ class FaultRun {
     auto& fabric = set_.get_world().get_fabric();
     if (!set_.is_running(name)) return set_.start_member(name);
     TestMember& member = set_.get_member(name);
+    if (has_clean_shutdowns_ && draw_below(3) == 0) return shut_down_member(name);
     switch (draw_below(13)) {
       case 0:
         return set_.kill_member(name);
@@ -133,6 +140,13 @@ class FaultRun {
     }
   }
 
+  // May deposit the member's marker, and is cut short at a random time.
+  void shut_down_member(const std::string& name) {
+    set_.get_member(name).spawn_task(set_.get_replica(name).deposit_marker());
+    set_.get_world().run_for(std::min<std::uint64_t>(draw_below(600), 300) * 1ms);
+    draw_below(2) == 0 ? set_.kill_member(name) : set_.cut_power(name);
+  }
+
   void replace_disk(const std::string& name) {
     if (!may_lose_disk()) return;
     damaged_name_ = name;
@@ -148,12 +162,18 @@ class FaultRun {
     other_host_ = set_.exchange_host(name, other_host_);
   }
 
-  // Beside one lost disk, a torn write looks like damage. The consent then loses nothing.
+  // Beside one lost disk, a torn write looks like damage, and a member that has never served
+  // looks like a second lost disk. The consent then loses nothing.
   void accept_torn_tail() {
     for (const std::string& name : names_) {
       const MemberStatus status = set_.get_replica(name).get_status();
-      if (status.lost_member_names_size() - status.damaged_tail_member_names_size() == 1 &&
-          status.lost_index() == 0 && !status.lacks_witnessed_entry()) {
+      const auto is_lost = [&](const std::string& other) {
+        return admitted_names_.contains(other) &&
+               std::ranges::count(status.damaged_tail_member_names(), other) == 0;
+      };
+      if (std::ranges::count_if(status.lost_member_names(), is_lost) <= 1 &&
+          !status.lost_member_names().empty() && status.lost_index() == 0 &&
+          !status.lacks_witnessed_entry()) {
         set_.elect_with_consent();
       }
     }
@@ -188,7 +208,10 @@ class FaultRun {
   }
 
   const std::vector<std::string> names_{"a", "b", "c"};
+  bool has_clean_shutdowns_;
   TestSet set_;
+  // The members that have served at some time.
+  std::set<std::string> admitted_names_;
   std::map<std::string, simulated_runtime::DiskImage> old_disks_;
   std::map<std::string, Term> checked_terms_;
   std::string damaged_name_;
@@ -202,14 +225,19 @@ std::uint64_t read_setting(const char* variable, std::uint64_t default_value) {
   return text == nullptr ? default_value : std::stoull(text);
 }
 
-TEST(FaultTest, AcknowledgedCommandsSurviveRandomFaults) {
+void run_seeds(bool has_clean_shutdowns) {
   const std::uint64_t first_seed = read_setting("WAYBILL_FIRST_SEED", 1);
   const std::uint64_t seed_count = read_setting("WAYBILL_SEED_COUNT", 60);
-  for (std::uint64_t seed = first_seed; seed < first_seed + seed_count && !HasFailure(); ++seed) {
+  for (std::uint64_t seed = first_seed;
+       seed < first_seed + seed_count && !::testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
-    FaultRun(seed).run_faults();
+    FaultRun(seed, has_clean_shutdowns).run_faults();
   }
 }
+
+TEST(FaultTest, AcknowledgedCommandsSurviveRandomFaults) { run_seeds(false); }
+
+TEST(FaultTest, AcknowledgedCommandsSurviveMarkerDeposits) { run_seeds(true); }
 
 }  // namespace
 }  // namespace waybill::replication::testing

@@ -90,7 +90,12 @@ Task<Result<FindPrimaryReply>> serve_find_primary(LocalMember& member,
   if (context.is_started) {
     const bool is_primary_silent =
         std::ranges::count(request.silent_names(), consensus.get_primary_name()) > 0;
-    consensus.run_step([&](Core& core) { core.handle_discovery(is_primary_silent); });
+    consensus.run_step([&](Core& core) {
+      // A client of a former set must not displace the evidence of this one.
+      if (core.is_recovering() && request.commit_evidence().set_id() == consensus.get_set_id())
+        core.observe_commit_evidence(request.commit_evidence());
+      core.handle_discovery(is_primary_silent);
+    });
   }
   const MonotonicTime deadline = context.runtime.get_deadline_after(
       std::min<Duration>(request.wait_ms() * 1ms, max_discovery_wait));
@@ -155,6 +160,9 @@ Task<Result<FollowerReport>> serve_heartbeat(LocalMember& member, const Heartbea
     member.get_repair().observe_primary({heartbeat.primary_name(), heartbeat.primary_address()});
   }
   CO_RETURN_IF_ERROR(check_started(member));
+  if (MarkerDeposits& deposits = member.get_marker_deposits();
+      deposits.is_first_withdrawal_pending())
+    co_await deposits.wait_for_first_withdrawal();
   const Core& core = member.get_consensus().get_core();
   // Without its members, the heartbeat is of a term that this member knows.
   if ((heartbeat.has_members() || Term{heartbeat.term()} < core.get_term()) &&

@@ -43,9 +43,10 @@ Task<Status> LocalMember::start() {
       read_registry_ != nullptr || context_.options.announcement_wait > Duration::zero();
   CO_RETURN_IF_ERROR(co_await consensus_.start());
   context_.is_started = true;
+  marker_deposits_.start();
   if (context_.awaits_registry) {
     tasks_.spawn(read_registry_ ? watch_registry(context_, consensus_, read_registry_)
-                                : wait_for_announcements(context_));
+                                : wait_for_announcements(context_, consensus_));
   }
   applier_.start();
   repair_.start();

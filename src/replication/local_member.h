@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "replication/checkpoint_server.h"
+#include "replication/control/marker_deposit.h"
 #include "replication/control/slow_machine.h"
 #include "replication/leadership.h"
 #include "replication/loop_delay_filter.h"
@@ -31,6 +32,7 @@ class LocalMember final : Consensus::Listener {
   MemberContext& get_context() { return context_; }
   LogSet& get_logs() { return logs_; }
   Consensus& get_consensus() { return consensus_; }
+  MarkerDeposits& get_marker_deposits() { return marker_deposits_; }
   Applier& get_applier() { return applier_; }
   LagTracker& get_lag_tracker() { return lag_tracker_; }
   CheckpointServer& get_checkpoint_server() { return checkpoint_server_; }
@@ -78,6 +80,7 @@ class LocalMember final : Consensus::Listener {
   RegistryReader read_registry_;
   LogSet logs_;
   Consensus consensus_;
+  MarkerDeposits marker_deposits_{context_, consensus_};
   Applier applier_;
   LagTracker lag_tracker_;
   CheckpointServer checkpoint_server_;

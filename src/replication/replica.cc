@@ -240,6 +240,8 @@ Task<Status> Replica::transfer_leadership(MonotonicTime deadline) {
   co_return co_await replication::transfer_leadership(member_->get_leadership(), deadline);
 }
 
+Task<> Replica::deposit_marker() { return member_->get_marker_deposits().deposit_marker(); }
+
 Task<Status> Replica::trust_disk() {
   Consensus& consensus = member_->get_consensus();
   if (!member_->get_context().is_started) {

@@ -144,6 +144,8 @@ class Replica {
   // Completes pending writes, then hands leadership to a follower. Succeeds at once on a follower.
   // Fails with operation_failed, and stays primary, if no follower can take over.
   Task<Status> transfer_leadership(MonotonicTime deadline);
+  // The last step of a shutdown. See MarkerDeposits.
+  Task<> deposit_marker();
   // Ends the recovering state at the operator's risk: acknowledged writes may be lost. Changes
   // nothing while the set has a primary, and then fails if this member is still recovering.
   Task<Status> trust_disk();

@@ -86,12 +86,21 @@ void ReplicaSetClient::expect_set_id(std::uint64_t set_id) {
   if (replica_set_.id() != 0) {
     replica_set_.clear_version();
     primary_term_ = Term{};
+    commit_time_ = HybridTime{};
   }
   replica_set_.set_id(set_id);
   for (const MemberPointer& member : members_) {
     member->peer.set_id = set_id;
     member->connection = nullptr;
   }
+}
+
+CommitEvidence ReplicaSetClient::get_commit_evidence() const {
+  CommitEvidence evidence;
+  evidence.set_set_id(replica_set_.id());
+  evidence.set_term(to_underlying(primary_term_));
+  evidence.set_time(to_underlying(commit_time_));
+  return evidence;
 }
 
 bool ReplicaSetClient::is_failing_over() const {
@@ -490,6 +499,7 @@ Task<> ReplicaSetClient::probe_member(MemberPointer member) {
     FindPrimaryRequest request;
     request.set_minimum_term(to_underlying(primary_term_) + 1);
     request.set_accepts_self(primary_ == nullptr);
+    if (commit_time_ != HybridTime{}) *request.mutable_commit_evidence() = get_commit_evidence();
     request.set_wait_ms(to_milliseconds(options_.discovery_delay));
     const MonotonicTime start_time = runtime_.get_monotonic_time();
     member->silent_since = std::min(member->silent_since, start_time);

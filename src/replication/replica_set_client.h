@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <memory>
@@ -160,8 +161,10 @@ class ReplicaSetClient {
   // Checks the members that serve `kind`, at a limited rate.
   void check_members(RequestKind kind);
 
-  // A term whose first entry is committed, because a member has named its primary. May be zero.
-  Term get_primary_term() const { return primary_term_; }
+  // The set has committed an entry of `time`. If it loses entries, it must not elect a primary
+  // whose log ends earlier, so the questions for the primary carry the highest such time.
+  void observe_commit_time(HybridTime time) { commit_time_ = std::max(commit_time_, time); }
+  CommitEvidence get_commit_evidence() const;
   // The newest membership that this client has learned.
   const ReplicaSet& get_replica_set() const { return replica_set_; }
   // Adopts `replica_set` if its version is higher.
@@ -285,6 +288,7 @@ class ReplicaSetClient {
   // Null after it failed. While primary_term_ is zero it is only a guess.
   MemberPointer primary_;
   Term primary_term_{};
+  HybridTime commit_time_{};
   std::size_t next_follower_index_;
   // Starts at a random value, so that the clients of one set do not all connect at once.
   std::size_t attempts_until_connect_;

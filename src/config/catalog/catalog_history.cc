@@ -24,12 +24,26 @@ bool needs_version(const Catalog& catalog, const CatalogChange& change) {
          !std::ranges::all_of(change.marks(), &MarkRecord::is_absent_write);
 }
 
+void add_former_shard_list(const Catalog& catalog, CatalogChange& change) {
+  const auto is_added = [&](const messages::ShardRecord& shard) {
+    return !catalog.shards.contains(ShardId{shard.id()});
+  };
+  if (catalog.shards.empty() ||
+      (change.removed_shards().empty() && std::ranges::none_of(change.shards(), is_added))) {
+    return;
+  }
+  FormerShardList& list = *change.mutable_cluster()->add_former_shard_lists();
+  for (const auto& [id, shard] : catalog.shards) list.add_shard_ids(shard.id());
+  list.set_version(change.cluster().history().version());
+}
+
 }  // namespace
 
 void add_catalog_version(const Catalog& catalog, std::uint64_t epoch_id, CatalogChange& change) {
   if (!needs_version(catalog, change)) return;
   messages::CatalogHistory& history = *edit_cluster(catalog, change).mutable_history();
   history.set_version(history.version() + 1);
+  add_former_shard_list(catalog, change);
   auto& epochs = *history.mutable_epochs();
   if (!epochs.empty() && epochs.rbegin()->id() == epoch_id) return;
   if (epochs.size() >= max_epoch_count) epochs.erase(epochs.begin());

@@ -150,7 +150,9 @@ Plan plan_shard_removal(const Catalog& catalog, std::string_view name,
       std::ranges::any_of(catalog.cluster.uncollected_marks(), [&](const UncollectedMarks& marks) {
         return std::ranges::count(marks.shard_ids(), shard->id()) > 0;
       });
-  if (range_count > 0 || holds_marks || catalog.find_unfinished_migration(id) != nullptr) {
+  // The shard may be needed for the quorum of a former list.
+  if (range_count > 0 || holds_marks || !catalog.cluster.former_shard_lists().empty() ||
+      catalog.find_unfinished_migration(id) != nullptr) {
     reply.set_state(messages::RemoveShardReply::ONGOING);
     return change;
   }

@@ -72,13 +72,14 @@ void CatalogVerifier::start_tasks() {
   const replication::Term term = context_.log.get_replica().get_last_position().term;
   is_verified_ = !replication::follows_recovery(verified_term, term);
   tasks_.spawn(run_dispatch());
+  tasks_.spawn(run_former_list_removal());
   if (!is_verified_) tasks_.spawn(run_verification());
 }
 
 void CatalogVerifier::stop_tasks() {
   tasks_.cancel_all();
   shards_.clear();
-  is_verified_ = has_timed_out_ = is_refuted_ = false;
+  is_verified_ = has_timed_out_ = is_refuted_ = awaits_consent_ = false;
   changed_.notify_all();
 }
 
@@ -101,15 +102,27 @@ Task<Status> CatalogVerifier::wait_until_verified(MonotonicTime deadline, bool i
 }
 
 Status CatalogVerifier::check_verification_progress() const {
-  return has_timed_out_ && !is_verified_ ? Status(make_verification_timeout()) : Status();
+  return awaits_consent() || (has_timed_out_ && !is_verified_) ? Status(make_verification_timeout())
+                                                               : Status();
 }
 
 Error CatalogVerifier::make_verification_timeout() const {
+  if (awaits_consent()) {
+    return make_stalled_timeout(
+        "the config service may have lost changes, and lists no shard that could confirm its "
+        "catalog. If a shard had been added, put the current data directories back. Otherwise run "
+        "'waybill cluster accept-loss config'");
+  }
   std::vector<std::string> names = list_awaited_shards();
   if (names.empty()) names.emplace_back("running shards");
   return make_stalled_timeout(fmt::format(
       "the config service may have lost changes, and waits for {} to confirm its catalog",
       fmt::join(names, ", ")));
+}
+
+void CatalogVerifier::accept_empty_catalog() {
+  awaits_consent_ = false;
+  changed_.notify_all();
 }
 
 void CatalogVerifier::exclude_lost_shard(std::string_view name) {
@@ -134,7 +147,8 @@ Task<Status> CatalogVerifier::wait_for_shard(ShardId shard, bool needs_current_v
       CO_RETURN_IF_ERROR(context_.log.get_replica().check_primary());
     } else if (ShardState& state = found->second; state.version >= version) {
       if (!needs_current_version ||
-          count_shards_at(version) >= get_version_quorum(context_.catalog.shards.size()))
+          (count_shards_at(version) >= get_version_quorum(context_.catalog.shards.size()) &&
+           list_missing_witnesses().empty()))
         co_return Status();
       request_copies(version, 1);
     } else if (is_lost_shard(state.last_status)) {
@@ -169,13 +183,18 @@ Task<Status> CatalogVerifier::wait_for_witnesses(std::string_view added_name,
       }
     }
     const std::size_t quorum = get_version_quorum(witness_count + awaited_names.size());
-    if (witness_count >= quorum) co_return Status();
+    std::size_t missing_count = quorum - std::min(quorum, witness_count);
+    if (missing_count == 0) {
+      awaited_names = list_missing_witnesses();
+      if (awaited_names.empty()) co_return Status();
+      missing_count = 1;
+    }
     if (context_.runtime.get_monotonic_time() >= deadline) {
       co_return make_stalled_timeout(fmt::format(
           "the change is stored, but is acknowledged only once {} of the shards {} has logged it",
-          quorum - witness_count, fmt::join(awaited_names, ", ")));
+          missing_count, fmt::join(awaited_names, ", ")));
     }
-    request_copies(version, quorum - witness_count);
+    request_copies(version, missing_count);
     co_await changed_.wait(deadline);
     CO_RETURN_IF_ERROR(context_.log.get_replica().check_primary());
     CO_RETURN_IF_ERROR(check_catalog());
@@ -224,8 +243,49 @@ bool CatalogVerifier::has_logged_version(const messages::ShardRecord& shard,
 bool CatalogVerifier::awaits_second_shard(ShardId shard) const {
   const auto state = shards_.find(shard);
   return state != shards_.end() && state->second.version >= get_catalog_version() &&
-         count_shards_at(get_catalog_version()) <
-             get_version_quorum(context_.catalog.shards.size());
+         (count_shards_at(get_catalog_version()) <
+              get_version_quorum(context_.catalog.shards.size()) ||
+          !list_missing_witnesses().empty());
+}
+
+std::vector<ShardId> CatalogVerifier::list_missing_witnesses(const FormerShardList& list) const {
+  std::size_t witness_count = 0;
+  std::vector<ShardId> missing_ids;
+  for (const std::uint32_t id : list.shard_ids()) {
+    const auto shard = context_.catalog.shards.find(ShardId{id});
+    if (shard == context_.catalog.shards.end()) continue;
+    if (has_logged_version(shard->second, list.version())) {
+      ++witness_count;
+    } else {
+      missing_ids.push_back(shard->first);
+    }
+  }
+  if (witness_count >= get_version_quorum(list.shard_ids_size())) missing_ids.clear();
+  return missing_ids;
+}
+
+std::vector<std::string_view> CatalogVerifier::list_missing_witnesses() const {
+  std::vector<std::string_view> names;
+  for (const FormerShardList& list : context_.catalog.cluster.former_shard_lists()) {
+    for (const ShardId id : list_missing_witnesses(list)) {
+      const std::string_view name = context_.catalog.shards.at(id).name();
+      if (std::ranges::count(names, name) == 0) names.push_back(name);
+    }
+  }
+  return names;
+}
+
+Task<> CatalogVerifier::run_former_list_removal() {
+  const auto plan_removal = [this]() -> Plan {
+    CatalogChange change;
+    if (!context_.catalog.cluster.former_shard_lists().empty() && list_missing_witnesses().empty())
+      edit_cluster(context_.catalog, change).clear_former_shard_lists();
+    return change;
+  };
+  while (true) {
+    while (is_goal_reached(plan_removal())) co_await changed_.wait();
+    co_await context_.commit_until_done(plan_removal);
+  }
 }
 
 // The other shards log `version` within catalog_version_interval anyway.
@@ -268,7 +328,7 @@ Task<> CatalogVerifier::run_verification() {
   const Options& options = context_.options;
   const auto has_confirmed = [](const auto& entry) { return entry.second.version.has_value(); };
   std::optional<MonotonicTime> first_confirmation_time;
-  co_await check_unregistered_shards();
+  co_await wait_for_consent();
   while (true) {
     const std::size_t awaited_count = list_awaited_shards().size();
     if (is_refuted_) co_return;
@@ -301,18 +361,21 @@ Task<> CatalogVerifier::run_verification() {
   });
 }
 
-// A catalog from before the first addShard has no shard to ask.
-Task<> CatalogVerifier::check_unregistered_shards() {
-  const ClusterRecord& cluster = context_.catalog.cluster;
-  if (!context_.catalog.shards.empty() || cluster.format_version() == 0 || cluster.lacks_cluster())
-    co_return;
-  co_await context_.claim_reports.wait_for_reports();
-  const std::optional<std::string> name = context_.claim_reports.find_claimed_shard();
-  if (!name || !context_.catalog.shards.empty()) co_return;
-  co_await record_outdated_catalog(
-      fmt::format("it lists no shard, but {} owns ranges of this config service; put the current "
-                  "data directories back, or run 'waybill cluster recover-config'",
-                  *name));
+// A catalog from before the first addShard has no shard to ask. Only one that runs and owns ranges
+// can refute it, with its reports.
+Task<> CatalogVerifier::wait_for_consent() {
+  const Catalog& catalog = context_.catalog;
+  awaits_consent_ = require_cluster(catalog).ok();
+  while (awaits_consent_ && catalog.shards.empty()) {
+    if (const std::optional<std::string> name = context_.claim_reports.find_claimed_shard()) {
+      co_return co_await record_outdated_catalog(fmt::format(
+          "it lists no shard, but {} owns ranges of this config service; put the current data "
+          "directories back, or run 'waybill cluster recover-config'",
+          *name));
+    }
+    co_await changed_.wait(context_.runtime.get_deadline_after(context_.options.retry_delay));
+  }
+  awaits_consent_ = false;
 }
 
 Task<> CatalogVerifier::run_shard_updates(ShardId shard) {

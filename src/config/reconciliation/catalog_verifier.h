@@ -15,7 +15,10 @@ namespace waybill::config {
 // a shard gets no other request until it has accepted the history. A version has no effect on a
 // shard, and is not acknowledged, until a quorum has logged it. After an election that may have
 // lost entries, clients wait until the shards that have accepted the history intersect every such
-// quorum.
+// quorum. A catalog without shards has no such witness, and waits for an operator.
+//
+// An old catalog asks the shards that it lists. So after a shard was added or removed, a quorum of
+// the former list must log that change too, before it or a later version counts as logged.
 class CatalogVerifier {
  public:
   explicit CatalogVerifier(const Context& context);
@@ -34,6 +37,9 @@ class CatalogVerifier {
   // Fails if the verification has outlasted its timeouts for lack of a quorum.
   Status check_verification_progress() const;
   bool is_verified() const { return is_verified_ && !is_refuted_; }
+  // True while the catalog lists no shard that could confirm it.
+  bool awaits_consent() const { return awaits_consent_ && !is_refuted_; }
+  void accept_empty_catalog();
   // Ends the wait for a shard whose data is lost.
   void exclude_lost_shard(std::string_view name);
 
@@ -74,12 +80,17 @@ class CatalogVerifier {
 
   Task<> run_dispatch();
   Task<> run_verification();
-  Task<> check_unregistered_shards();
+  Task<> wait_for_consent();
+  Task<> run_former_list_removal();
   Task<> run_shard_updates(ShardId shard);
   Task<Status> send_version(ShardId shard, ShardState& state);
   Task<> record_outdated_catalog(std::string cause);
   // Counts the shards that have logged `version` or a later one in this term.
   std::size_t count_shards_at(std::uint64_t version) const;
+  // Empty once a quorum of `list` has logged its change. Otherwise its shards that have not.
+  std::vector<ShardId> list_missing_witnesses(const FormerShardList& list) const;
+  // The same for all former lists, as names.
+  std::vector<std::string_view> list_missing_witnesses() const;
   // Zero unless the registered replica set of `shard` has logged the users in this term.
   std::uint64_t get_users_version(ShardId shard) const;
   bool has_logged_version(const messages::ShardRecord& shard, std::uint64_t version) const;
@@ -100,6 +111,7 @@ class CatalogVerifier {
   // A shard has refused the history. That is final only once this primary has committed it, because
   // a deposed one gets the same answer.
   bool is_refuted_ = false;
+  bool awaits_consent_ = false;
   Condition changed_;
   TaskGroup tasks_;
 };

@@ -83,6 +83,19 @@ Task<Result<ClusterDescription>> initialize_cluster(
   co_return describe_cluster(context);
 }
 
+Task<Result<ClusterDescription>> accept_empty_catalog(
+    const Context& context, const messages::AcceptEmptyCatalogRequest& request) {
+  CO_RETURN_IF_ERROR(context.log.get_replica().check_primary());
+  if (context.verifier.awaits_consent()) co_await context.claim_reports.wait_for_reports();
+  CO_RETURN_IF_ERROR(co_await context.log.prepare_linearizable_read(get_step_deadline(context)));
+  CO_RETURN_IF_ERROR(context.verifier.check_catalog());
+  if (!context.verifier.awaits_consent() || context.claim_reports.find_claimed_shard())
+    co_return make_error(ErrorCode::illegal_operation,
+                         "config has a primary, and no loss to accept");
+  if (!request.is_check()) context.verifier.accept_empty_catalog();
+  co_return describe_cluster(context);
+}
+
 struct MemberRelease {
   std::string name;
   bool is_of_lost_shard = false;
@@ -236,6 +249,9 @@ void register_lifecycle_handlers(const Context& context, rpc::Server& server) {
                           [&context, &server](auto&& request) {
                             return initialize_cluster(context, server.get_identity(), request);
                           });
+  server.register_handler(
+      messages::cluster_methods::accept_empty_catalog,
+      [&context](auto&& request) { return accept_empty_catalog(context, request); });
   server.register_handler(
       messages::cluster_methods::finalize_upgrade,
       [&context, &server](auto&& request) { return finalize_upgrade(context, server, request); });

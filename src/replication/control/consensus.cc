@@ -63,9 +63,10 @@ Task<Status> Consensus::start() {
   const std::optional<ReplicaSet> removal = co_await read_removal(context_);
   CO_ASSIGN_OR_RETURN(const bool has_retired, co_await has_retirement_file(context_));
   const HardState& hard_state = hard_state_file_.get_durable_state();
-  CO_ASSIGN_OR_RETURN(DiskState disk, marker_.open(context_.options.marker_path, hard_state,
-                                                   logs_.get_active_log()->get_term_index(),
-                                                   context_.applied_position.index));
+  CO_RETURN_IF_ERROR(marker_.open(context_.options.marker_path));
+  CO_ASSIGN_OR_RETURN(DiskState disk,
+                      marker_.validate_disk(hard_state, logs_.get_active_log()->get_term_index(),
+                                            context_.applied_position.index));
   start_time_ = context_.runtime.get_monotonic_time();
   core_.start(observe_local_state(), hard_state, std::move(disk));
   refresh_members();
@@ -74,6 +75,20 @@ Task<Status> Consensus::start() {
   tasks_.spawn(run_hard_state_writes());
   tasks_.spawn(run_ticks());
   co_return Status();
+}
+
+Task<> Consensus::adopt_marker(std::string_view records) {
+  co_await wait_for_hard_state_sync();
+  const Log& log = *logs_.get_active_log();
+  // Each of these shows that an ordinary recovery has begun.
+  if (!core_.is_recovering() || is_primary() || context_.is_rebuilding ||
+      log.get_durable_index() < log.get_last_index()) {
+    co_return;
+  }
+  marker_.write_own_records(records);
+  Result<DiskState> disk = marker_.validate_disk(
+      hard_state_file_.get_durable_state(), log.get_term_index(), context_.applied_position.index);
+  if (disk.ok()) run_step([&](Core& core) { core.adopt_disk_state(*std::move(disk)); });
 }
 
 LocalState Consensus::observe_local_state() const {
@@ -105,7 +120,7 @@ void Consensus::execute_effects() {
     }
   }
   if (!core_.is_hard_state_durable()) hard_state_changed_.notify_all();
-  if (!core_.is_recovering()) {
+  if (!core_.is_recovering() && !core_.is_stopped()) {
     marker_.update(hard_state_file_.get_durable_state(), logs_.get_active_log()->get_durable_id(),
                    core_.get_commit_index(), core_.get_disk_state());
   }

@@ -100,7 +100,12 @@ class Consensus {
   // Fails with `recovering` while the applied state must not be served.
   Status check_serving() const;
 
+  // Makes the withdrawn `records` this member's marker, and validates the disk as a restart would.
+  // No effect unless the member is recovering.
+  Task<> adopt_marker(std::string_view records);
+  RestartMarker& get_marker() { return marker_; }
   LossBound& get_loss_bound() { return loss_bound_; }
+  MonotonicTime get_reply_deadline() const;
   rpc::Client& get_control_client() { return client_; }
   // Makes `client` refuse the members of a set with another identifier, and use reverse streams.
   void bind_client(rpc::Client& client) const;
@@ -131,7 +136,6 @@ class Consensus {
   Task<> send_message(rpc::Peer peer, Heartbeat heartbeat);
   Task<> send_message(rpc::Peer peer, FollowerReport report);
   Task<> send_message(rpc::Peer peer, VoteRequest request);
-  MonotonicTime get_reply_deadline() const;
   Task<> offer_reverse_streams(rpc::Peer voter);
   Task<> run_ticks();
   Task<> run_hard_state_writes();

@@ -1,10 +1,35 @@
 #include "replication/control/registry_watcher.h"
 
+#include "replication/methods.h"
+
 namespace waybill::replication {
 namespace {
 
 // In election timeouts. After a power cut, the config service needs about two for its own election.
 constexpr int read_timeout_factor = 5;
+
+// A learner has no vote in which it could state that it has applied entries that the voters lack.
+Task<> ask_learner(MemberContext& context, Consensus& consensus, rpc::Peer learner) {
+  const Empty request;
+  const Result<MemberStatus> status = co_await consensus.get_control_client().call(
+      get_status_method, learner, request,
+      context.runtime.get_deadline_after(read_timeout_factor * context.options.election_timeout));
+  if (!status.ok() || status->replica_set().id() != consensus.get_set_id()) co_return;
+  CommitEvidence evidence;
+  evidence.set_set_id(status->replica_set().id());
+  evidence.set_time(status->applied_time());
+  consensus.run_step([&](Core& core) { core.observe_commit_evidence(evidence); });
+}
+
+Task<> ask_learners(MemberContext& context, Consensus& consensus) {
+  if (!consensus.get_core().is_recovering()) co_return;
+  TaskGroup calls(context.runtime);
+  for (const Member& member : consensus.get_core().get_members().members()) {
+    if (member.is_learner() && member.name() != context.name)
+      calls.spawn(ask_learner(context, consensus, {member.name(), member.address()}));
+  }
+  co_await calls.wait_until_empty();
+}
 
 }  // namespace
 
@@ -18,11 +43,12 @@ Task<> watch_registry(MemberContext& context, Consensus& consensus, RegistryRead
     }
     const Result<Registration> registration = co_await read_registry(read_timeout);
     if (registration.ok()) {
-      context.awaits_registry = false;
       consensus.run_step([&](Core& core) {
         core.observe_commit_evidence(registration->commit_evidence);
         core.learn_members(registration->members);
       });
+      co_await ask_learners(context, consensus);
+      context.awaits_registry = false;
     }
     co_await sleep_for(
         runtime, context.awaits_registry ? context.options.get_heartbeat_interval() : read_timeout);
@@ -31,8 +57,9 @@ Task<> watch_registry(MemberContext& context, Consensus& consensus, RegistryRead
 }
 
 // The first announcement does not end the wait, because its client may have an outdated list.
-Task<> wait_for_announcements(MemberContext& context) {
+Task<> wait_for_announcements(MemberContext& context, Consensus& consensus) {
   co_await sleep_for(context.runtime, context.options.announcement_wait);
+  co_await ask_learners(context, consensus);
   context.awaits_registry = false;
 }
 

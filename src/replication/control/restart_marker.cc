@@ -15,6 +15,9 @@ constexpr std::size_t body_bytes = 8 * (own_field_count + 2 * std::size_t{max_me
 constexpr std::size_t first_body_bytes = 32;
 // Of a second sealed record, reserved_time:8, which earlier releases neither read nor write.
 constexpr std::size_t time_record_offset = sealed_header_bytes + body_bytes;
+// Of a third sealed record, which ends with the file: a MarkerDepositList.
+constexpr std::size_t deposit_record_offset =
+    time_record_offset + sealed_header_bytes + sizeof(HybridTime);
 
 std::uint64_t hash_vote(const std::string& voted_name) {
   return voted_name.empty() ? 0 : compute_checksum(voted_name);
@@ -22,11 +25,15 @@ std::uint64_t hash_vote(const std::string& voted_name) {
 
 }  // namespace
 
-Result<DiskState> RestartMarker::open(const std::string& path, const HardState& hard_state,
-                                      const TermIndex& log, LogIndex applied_index) {
+Status RestartMarker::open(const std::string& path) {
   FileSystem& file_system = runtime_.get_file_system();
   RETURN_IF_ERROR(file_system.create_directories(path.substr(0, path.rfind('/'))));
   ASSIGN_OR_RETURN(file_, file_system.open_file(path, OpenMode::read_write));
+  return {};
+}
+
+Result<DiskState> RestartMarker::validate_disk(const HardState& hard_state, const TermIndex& log,
+                                               LogIndex applied_index) {
   ASSIGN_OR_RETURN(const std::string bytes, file_->read_at(0, sealed_header_bytes + body_bytes));
   const Result<std::string_view> body = unseal_bytes(bytes);
   if (!body.ok() && body.error().code != ErrorCode::corruption) return body.error();
@@ -111,10 +118,41 @@ void RestartMarker::update(const HardState& durable_state, EntryId durable_entry
   write_record(0, body);
 }
 
+Result<std::string> RestartMarker::remove_own_records() {
+  reserve_time();
+  ASSIGN_OR_RETURN(std::string records, file_->read_at(0, deposit_record_offset));
+  RETURN_IF_ERROR(file_->write_at(0, std::string(deposit_record_offset, '\0')));
+  return records;
+}
+
+void RestartMarker::write_own_records(std::string_view records) {
+  written_.reset();
+  reserved_time_ = {};
+  check_write(file_->write_at(0, records.substr(0, deposit_record_offset)));
+}
+
+Result<std::string> RestartMarker::read_deposits() {
+  ASSIGN_OR_RETURN(const std::uint64_t file_bytes, file_->get_size());
+  if (file_bytes <= deposit_record_offset) return std::string();
+  ASSIGN_OR_RETURN(const std::string bytes,
+                   file_->read_at(deposit_record_offset, file_bytes - deposit_record_offset));
+  const Result<std::string_view> body = unseal_bytes(bytes);
+  return body.ok() ? std::string(*body) : std::string();
+}
+
+// A crash between the two calls leaves an invalid record, which only loses the deposits.
+void RestartMarker::write_deposits(std::string_view body) {
+  write_record(deposit_record_offset, body);
+  check_write(file_->truncate(deposit_record_offset + sealed_header_bytes + body.size()));
+}
+
 void RestartMarker::write_record(std::uint64_t offset, std::string_view body) {
-  const Status written = file_->write_at(offset, seal_bytes(body));
-  if (!written.ok()) {
-    runtime_.stop_on_fatal_error("cannot write the restart marker: " + written.error().message);
+  check_write(file_->write_at(offset, seal_bytes(body)));
+}
+
+void RestartMarker::check_write(const Status& status) {
+  if (!status.ok()) {
+    runtime_.stop_on_fatal_error("cannot write the restart marker: " + status.error().message);
   }
 }
 

@@ -19,14 +19,22 @@ class RestartMarker {
  public:
   explicit RestartMarker(Runtime& runtime) : runtime_(runtime) {}
 
-  // Compares the marker at `path` with the disk, all of which is durable. Entries through
-  // `applied_index` need not be in `log`.
-  Result<DiskState> open(const std::string& path, const HardState& hard_state, const TermIndex& log,
-                         LogIndex applied_index);
+  Status open(const std::string& path);
+  // Compares the marker with the disk, all of which is durable. Entries through `applied_index`
+  // need not be in `log`.
+  Result<DiskState> validate_disk(const HardState& hard_state, const TermIndex& log,
+                                  LogIndex applied_index);
   // Writes the marker unless only `commit_index` has changed. Also records a time that the hybrid
-  // clock has not passed, from which `open` continues it. A failed write stops the node.
+  // clock has not passed, from which validate_disk continues it. A failed write stops the node.
   void update(const HardState& durable_state, EntryId durable_entry, LogIndex commit_index,
               const DiskState& disk);
+
+  // For MarkerDeposits. After remove_own_records, the file validates no disk.
+  Result<std::string> remove_own_records();
+  void write_own_records(std::string_view records);
+  // Returns the body of the last write_deposits to this file, or an empty string.
+  Result<std::string> read_deposits();
+  void write_deposits(std::string_view body);
 
  private:
   struct Contents {
@@ -41,6 +49,7 @@ class RestartMarker {
   Status restore_clock();
   void reserve_time();
   void write_record(std::uint64_t offset, std::string_view body);
+  void check_write(const Status& status);
 
   Runtime& runtime_;
   std::unique_ptr<File> file_;

@@ -40,7 +40,7 @@ bool Core::is_copy_of_registered_set() const {
 bool Core::can_campaign() const {
   if (local_.awaits_registry && is_recovering() && (local_.set_id != 0 || predates_set_id()))
     return false;
-  if (is_retired_ || local_.now < unreachable_until_) return false;
+  if (is_retired_ || is_stopped_ || local_.now < unreachable_until_) return false;
   // A halted member cannot serve, but it may have to pass its log to the others.
   return is_voter(members_, get_name()) && !local_.is_installing &&
          (!local_.is_halted || has_refused_outdated_log_);
@@ -127,7 +127,7 @@ bool Core::accepts_members(const VoteRequest& request) const {
 }
 
 bool Core::grant_vote(const VoteRequest& request) {
-  if (is_retired_) return false;
+  if (is_retired_ || is_stopped_) return false;
   const Term term{request.term()};
   if (!request.is_pre_vote()) observe_term(term);
   if (Primary* primary = std::get_if<Primary>(&role_)) {

@@ -224,6 +224,24 @@ void Core::retire() {
   become_follower();
 }
 
+void Core::stop() {
+  is_stopped_ = true;
+  become_follower();
+}
+
+void Core::adopt_disk_state(DiskState disk) {
+  CHECK(is_recovering() && find_primary_role() == nullptr, "{} cannot adopt a marker in term {}",
+        get_name(), get_term());
+  if (disk.epoch < disk_.epoch) return;
+  disk_ = std::move(disk);
+  // As after a restart, the member has no admission and has witnessed only what the marker names.
+  become_follower();
+  if (is_recovering()) return;
+  WAYBILL_PROBE(effects_, "recovered_by_withdrawn_marker");
+  write_log(LogLevel::info, "recovery_finished",
+            "the disk holds all that its deposited marker names");
+}
+
 void Core::observe_term(Term term) {
   if (term <= get_term()) return;
   if (find_primary_role() != nullptr) WAYBILL_PROBE(effects_, "primary_saw_newer_term");

@@ -55,13 +55,18 @@ class Core {
   // `members` is committed, and from outside this member's log. Until the log reaches its version,
   // it decides elections.
   void learn_members(const ReplicaSet& members);
-  // `evidence` is from the registry. A candidate that it shows to be outdated needs trust-disk.
+  // `evidence` is from another node. A candidate that it shows to be outdated needs trust-disk.
   void observe_commit_evidence(const CommitEvidence& evidence);
   // The first step of trust-disk. The new hard state must be durable before the second.
   void start_recovery_term() { observe_term(choose_recovery_term()); }
   void trust_disk();
   // From now on, the member neither campaigns, votes nor follows a primary.
   void retire();
+  // As retire, but only for the rest of this process, whose marker must no longer change.
+  void stop();
+  // `disk` is from a marker that this recovering member has withdrawn. Ignored if its epoch is
+  // superseded.
+  void adopt_disk_state(DiskState disk);
 
   // Inputs from other members. A granted real vote must not be sent before is_hard_state_durable.
   VoteReply handle_vote_request(const VoteRequest& request);
@@ -119,6 +124,7 @@ class Core {
   // it is a quorum of a history of its own, whose terms must not affect this one.
   bool is_expelled(const std::string& sender_name, const ReplicaSet& members) const;
   bool is_retired() const { return is_retired_; }
+  bool is_stopped() const { return is_stopped_; }
   // The followed primary's history began with a recovery, and this log has none of its entries yet.
   // The applied state may then belong to a history that was given up.
   bool may_have_diverged() const;
@@ -243,6 +249,7 @@ class Core {
   // In this term, a candidate's log was shorter than this member's.
   bool has_refused_outdated_log_ = false;
   bool is_retired_ = false;
+  bool is_stopped_ = false;
 
   Effects effects_;
 };

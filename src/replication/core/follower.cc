@@ -18,7 +18,7 @@ Follower* Core::find_follower_of(Term term) {
 }
 
 void Core::handle_heartbeat(const Heartbeat& heartbeat) {
-  if (is_retired_) return;
+  if (is_retired_ || is_stopped_) return;
   const Term term{heartbeat.term()};
   observe_term(term);
   if (term == get_term() && std::holds_alternative<Candidate>(role_)) become_follower();

@@ -65,7 +65,7 @@ class Dispatcher {
           dispatcher_.observe_index_version(reply.global_index_version());
       }
       if constexpr (std::is_same_v<Reply, messages::WriteReply>) {
-        state_->commit_time = std::max(state_->commit_time, HybridTime{reply.operation_time()});
+        state_->client->observe_commit_time(HybridTime{reply.operation_time()});
       }
     }
 

@@ -91,11 +91,15 @@ void ShardDirectory::install_shards(const messages::ListShardsReply& reply) {
     state.is_listed = true;
     if (state.client != nullptr && state.serialized_set == serialized_set) continue;
     state.serialized_set = std::move(serialized_set);
-    if (state.client != nullptr && state.client->get_replica_set().id() != record.set_id())
-      state.commit_time = {};
-    if (state.client != nullptr) replaced_clients_.push_back(std::move(state.client));
+    replication::CommitEvidence evidence;
+    if (state.client != nullptr) {
+      evidence = state.client->get_commit_evidence();
+      replaced_clients_.push_back(std::move(state.client));
+    }
     state.client = std::make_unique<replication::ReplicaSetClient>(
         runtime_, rpc_client_, std::move(replica_set), options_.replica_set_client);
+    if (evidence.set_id() == record.set_id())
+      state.client->observe_commit_time(HybridTime{evidence.time()});
   }
 }
 
@@ -118,11 +122,7 @@ bool ShardDirectory::has_unaffected_traffic(std::optional<ShardId> shard) {
 std::vector<std::string> ShardDirectory::list_commit_evidence() const {
   std::vector<std::string> messages;
   for (const auto& [shard, state] : shards_) {
-    replication::CommitEvidence evidence;
-    evidence.set_set_id(state.client->get_replica_set().id());
-    evidence.set_term(to_underlying(state.client->get_primary_term()));
-    evidence.set_time(to_underlying(state.commit_time));
-    messages.push_back(evidence.SerializeAsString());
+    messages.push_back(state.client->get_commit_evidence().SerializeAsString());
   }
   return messages;
 }

@@ -43,9 +43,6 @@ struct ShardState {
   // False once the shard has been removed.
   bool is_listed = true;
   ShardHealth health;
-  // The highest WriteReply.operation_time of the set that `client` calls. A set that has lost
-  // entries must not elect a primary whose log ends earlier.
-  HybridTime commit_time{};
 };
 
 // The shards' names and clients. It loads all shards at once, so a running router can reach each of

@@ -49,7 +49,7 @@ Result<Target> find_target(Context& context) {
 void record_evidence(Services& services, ShardId shard, std::uint64_t set_id, std::uint64_t time) {
   ShardState* const state = services.shards.find_shard(shard);
   if (state != nullptr && state->client->get_replica_set().id() == set_id)
-    state->commit_time = std::max(state->commit_time, HybridTime{time});
+    state->client->observe_commit_time(HybridTime{time});
 }
 
 // Repeats `request` until the coordinator has answered. A failure leaves the outcome unknown.

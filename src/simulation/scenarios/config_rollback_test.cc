@@ -92,6 +92,27 @@ TEST_F(ConfigRollbackScenario, ChangeIsNotAcknowledgedUntilTwoShardsHaveLoggedIt
   reboot_config(current_disks);
 }
 
+TEST_F(ConfigRollbackScenario, AddedShardIsNoWitnessUntilTheFormerShardsKnowIt) {
+  std::vector<MessageRule*> claims;
+  for (const char* shard : {"shard0", "shard2"}) {
+    for (const Process* member : cluster_.get_members(shard)) {
+      claims.push_back(&intercept_requests(shard_methods::claim_shard.id, MessageAction::drop, "",
+                                           member->get_name()));
+    }
+  }
+  const MonotonicTime deadline = cluster_.get_client_runtime().get_deadline_after(5s);
+  const std::string added_name = cluster_.start_shard();
+  ASSERT_FALSE(run_task(cluster_.register_shard(added_name, deadline)).ok());
+  // The former catalog would be confirmed by shard0 and shard2, without shard1.
+  messages::ConfigureBalancerRequest request;
+  request.set_is_enabled(false);
+  const auto reply = run_task(run_catalog_command(config_methods::configure_balancer, request));
+  ASSERT_FALSE(reply.ok());
+  EXPECT_THAT(reply.error().message, HasSubstr("shards shard0, shard2 has logged it"));
+  for (MessageRule* rule : claims) rule->release();
+  EXPECT_TRUE(run_task(cluster_.register_shard(added_name, no_deadline)).ok());
+}
+
 TEST_F(ConfigRollbackScenario, ShardRefusesAHigherVersionOfAnotherHistory) {
   messages::ClaimShardRequest claim;
   claim.set_config_set_id(wait_for_primary("config").get_status().replica_set().id());

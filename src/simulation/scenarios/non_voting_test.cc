@@ -77,6 +77,27 @@ TEST_F(NonVotingScenario, IsNotNeededAfterAPowerCutAndUsesNoSpare) {
   EXPECT_TRUE(contains_event(read_from_copy(), write));
 }
 
+TEST_F(NonVotingScenario, KnowsOfAWriteThatTheVotersDisksLack) {
+  std::vector<simulated_runtime::DiskImage> old_disks;
+  for (Process* voter : voters_) old_disks.push_back(voter->capture_disk());
+  const Operation write = save_event(0, moved_key);
+  wait_for_convergence();
+  const simulated_runtime::DiskImage current_disk = voters_[0]->capture_disk();
+  for (Process* router : cluster_.get_members("")) router->kill();
+  for (std::size_t index = 0; index < voters_.size(); ++index) {
+    voters_[index]->lose_power();
+    voters_[index]->restore_disk(old_disks[index]);
+  }
+  for (Process* router : cluster_.get_members("")) router->start();
+  for (Process* voter : voters_) voter->start();
+  world_.run_for(10s);
+  ASSERT_EQ(cluster_.find_primary("shard0"), nullptr);
+  voters_[0]->restore_disk(current_disk);
+  voters_[0]->start();
+  wait_for_primary("shard0");
+  EXPECT_EQ(count_applications(write), 1);
+}
+
 TEST_F(NonVotingScenario, StaysNonVotingWhileASpareReplacesAVoter) {
   Process& dead = wait_for_primary("shard0");
   dead.kill();

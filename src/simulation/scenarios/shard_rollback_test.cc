@@ -66,6 +66,30 @@ TEST_F(ShardRollbackScenario, RouterKnowsOfAWriteThatTheDisksLack) {
   EXPECT_EQ(count_applications(write), 1);
 }
 
+TEST_F(ShardRollbackScenario, RouterThatTheConfigServiceCannotReachTellsTheMembers) {
+  for (const Process* member : cluster_.get_members("config"))
+    disconnect_hosts("router-1", member->get_name());
+  world_.run_for(15s);
+  const std::vector<Disk> old_disks = capture_disks("shard0");
+  const Operation write = save_event(1, moved_key);
+  const std::vector<Process*> members = cluster_.get_members("shard0");
+  wait_for_convergence();
+  const Disk current_disk = members[0]->capture_disk();
+  for (std::size_t index = 0; index < members.size(); ++index) {
+    members[index]->lose_power();
+    members[index]->restore_disk(old_disks[index]);
+  }
+  for (Process* member : members) member->start();
+  EXPECT_NE(run_task(read_key(connect_client(1, single_attempt), moved_key)).outcome,
+            Outcome::completed);
+  world_.run_for(10s);
+  ASSERT_EQ(cluster_.find_primary("shard0"), nullptr);
+  members[0]->restore_disk(current_disk);
+  members[0]->start();
+  wait_for_primary("shard0");
+  EXPECT_EQ(count_applications(write), 1);
+}
+
 TEST_F(ShardRollbackScenario, FencedDonorGivesUpItsRange) {
   lose_decision("shard0");
   check_single_owner();

@@ -1,13 +1,15 @@
 """The config members return on older copies of their disks, which no shard they list can refute.
 
 While the shard is stopped, a user is created, a range is split and the balancer is stopped. With
---first-shard, the copies are instead from before the first addShard.
+--first-shard, the copies are instead from before the first addShard. With --no-collection, they
+are too, and the cluster has a user and a shard but no collection.
 Expected: a change that was acknowledged is present, or the config service refuses to answer.
 Got: each of the changes was acknowledged and is gone.
 --control reboots the config members on their current disks.
 """
 
 import sys
+from functools import partial
 
 from deployment import Deployment
 from harness import IS_CONTROL, run_case, wait_until
@@ -23,15 +25,15 @@ from recovery_support import (
 )
 
 
-def read_catalog(read):
-    """Returns the result of `read`, or None once the service reports its catalog as outdated."""
+def read_catalog(read, refusal="catalog is outdated"):
+    """Returns the result of `read`, or None once the service fails it with `refusal`."""
 
     def try_read():
         try:
             return [read()]
         except OperationFailure as error:
             print(error)
-            return [None] if "catalog is outdated" in str(error) else None
+            return [None] if refusal in str(error) else None
 
     return wait_until(try_read, "an answer of the config service")[0]
 
@@ -43,7 +45,7 @@ def roll_back_config(deployment):
 def lose_first_shard():
     with Deployment(0, 1, request_timeout_ms=2000) as deployment:
         reboot_set(deployment, "config", save_data)
-        deployment.wait_for_members("config")
+        deployment.run("accept-loss", "config", "--yes")
         client = deployment.connect()
         shard = start_unregistered_shard(deployment, "shard0")
         wait_until(
@@ -57,6 +59,24 @@ def lose_first_shard():
         client = restart_router(deployment)
         if read_catalog(lambda: client.admin.command("listShards")["shards"]) == []:
             return "addShard was acknowledged and is lost"
+        return None
+
+
+def lose_changes_without_collection():
+    with Deployment(0, 1, request_timeout_ms=2000) as deployment:
+        reboot_set(deployment, "config", save_data)
+        deployment.run("accept-loss", "config", "--yes", check=False)
+        admin = deployment.connect().admin
+        shard = start_unregistered_shard(deployment, "shard0")
+        for command in ({"createUser": "clerk", "pwd": "secret", "roles": []}, {"addShard": shard}):
+            wait_until(partial(call_or_none, "command", partial(admin.command, command)), command)
+        roll_back_config(deployment)
+        admin = restart_router(deployment).admin
+        if read_catalog(lambda: admin.command("listShards")["shards"], "accept-loss config") == []:
+            return "createUser and addShard were acknowledged and are lost"
+        if not IS_CONTROL:
+            status = deployment.run("status", check=False)
+            assert "accept-loss config" in status.stderr, status
         return None
 
 
@@ -106,4 +126,7 @@ def lose_changes():
         )
 
 
-run_case(lose_first_shard if "--first-shard" in sys.argv else lose_changes)
+if "--no-collection" in sys.argv:
+    run_case(lose_changes_without_collection)
+else:
+    run_case(lose_first_shard if "--first-shard" in sys.argv else lose_changes)
