@@ -17,6 +17,7 @@
 #include "cli/commands.h"
 #include "cli/output_lock.h"
 #include "node/http_server.h"
+#include "runtime/real/thread_cache.h"
 
 namespace waybill::cli {
 namespace {
@@ -93,6 +94,8 @@ Result<HybridTime> parse_time(const std::string& text) {
 }
 
 Status run_roll_forward(const Arguments& arguments) {
+  // The threads allocate for every document, and would otherwise wait for the one arena's locks.
+  thread_cache_control.disable_cache = [] {};
   RealRuntime runtime({.log_level = LogLevel::off});
   FileSystem& file_system = runtime.get_file_system();
   backup::RollForwardOptions options = arguments.options;
