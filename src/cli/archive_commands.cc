@@ -121,6 +121,7 @@ Status run_roll_forward(const Arguments& arguments) {
   } else {
     ASSIGN_OR_RETURN(const HybridTime time, parse_time(arguments.time_text));
     options.end_time = HybridTime{to_underlying(time) - 1};
+    options.accepts_unfinished_drop = false;
   }
   if (options.output_directory.empty()) return {};
   ASSIGN_OR_RETURN(const backup::Manifest manifest,

@@ -66,6 +66,7 @@ class RollForward : public std::enable_shared_from_this<RollForward> {
 
   Task<Result<Manifest>> run_steps() {
     CO_RETURN_IF_ERROR(replay_catalog());
+    if (!options_.accepts_unfinished_drop) CO_RETURN_IF_ERROR(check_no_unfinished_drop());
     CO_RETURN_IF_ERROR(select_collections());
     CO_ASSIGN_OR_RETURN(const bool is_resumed, resume_progress());
     if (!is_resumed) {
@@ -183,6 +184,17 @@ class RollForward : public std::enable_shared_from_this<RollForward> {
       if (!shard.reset_time) continue;
       return make_error(ErrorCode::corruption, "the archive has a gap: {} was reset at {}",
                         shard.record.name(), format_time(*shard.reset_time));
+    }
+    return {};
+  }
+
+  Status check_no_unfinished_drop() const {
+    for (const auto& [incarnation, name] : catalog_.get_unfinished_drops()) {
+      if (!options_.collection.empty() && options_.collection != name) continue;
+      return make_error(ErrorCode::invalid_options,
+                        "the backup lacks {}, whose drop began before it and ended after {}; "
+                        "start from an earlier backup, or choose another --collection",
+                        name, format_time(options_.end_time));
     }
     return {};
   }
