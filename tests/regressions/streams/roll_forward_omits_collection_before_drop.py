@@ -51,7 +51,9 @@ def roll_back_drop(deployment, archive_directory):
     if result.returncode != 0 and not IS_CONTROL:
         return None
     listing = run_waybill("restore", "--input", output_directory, "--verify-only").stdout
-    return None if parcels.full_name in listing else f"the state before {before} lacks the collection"
+    return (
+        None if parcels.full_name in listing else f"the state before {before} lacks the collection"
+    )
 
 
 def check_roll_forward():
