@@ -61,8 +61,7 @@ std::string describe_way_out(Reports members) {
   if (damaged_count > 0 && damaged_count + absent_names.size() == voter_count) {
     return fmt::format(
         "; no running voter is undamaged, so {}see 'Damage on every member' in operations.md",
-        absent_names.empty() ? ""
-                             : fmt::format("start {}, or ", fmt::join(absent_names, " and ")));
+        absent_names.empty() ? "" : fmt::format("start {}, or ", fmt::join(absent_names, " and ")));
   }
   if (absent_names.size() == 2) {
     return fmt::format(
