@@ -129,6 +129,8 @@ void DocumentCursor::adopt_plan(std::size_t candidate_index, std::string explana
 }
 
 void DocumentCursor::record_index_use() const {
+  // A cancelled background read has kept the schema, which owns the indexes.
+  if (!schema_) return;
   std::set<const Index*> indexes;
   for (const ScanPlan& branch : plan_.branches) indexes.insert(branch.index);
   indexes.erase(nullptr);
