@@ -51,8 +51,8 @@ Status Node::start_role() {
   client_ = std::make_unique<rpc::Client>(runtime_, identity_);
   RETURN_IF_ERROR(settings_.role == Role::router ? start_router() : start_server());
   const bool is_member = settings_.role == Role::shard || settings_.role == Role::config;
-  if (is_member) RETURN_IF_ERROR(start_member());
   monitor_ = std::make_unique<Monitor>(runtime_, *this, *client_);
+  if (is_member) RETURN_IF_ERROR(start_member());
   RETURN_IF_ERROR(monitor_->start());
   if (settings_.role == Role::spare) {
     tasks_.spawn(run_spare());
@@ -137,11 +137,13 @@ Status Node::start_member() {
     shard::Options options = settings_.shard;
     options.replication = make_replication_options();
     options.config_set = make_config_set(settings_);
+    options.client.following_client = &monitor_->get_observer().get_config_client();
+    config_client_ = std::make_unique<replication::ReplicaSetClient>(
+        runtime_, *client_, options.config_set,
+        replication::ClientOptions{.following_client = options.client.following_client});
     shard_server_ = std::make_unique<shard::ShardServer>(runtime_, std::move(options), *server_,
                                                          *client_, *store_);
     replica_ = &shard_server_->get_replica();
-    config_client_ = std::make_unique<replication::ReplicaSetClient>(runtime_, *client_,
-                                                                     make_config_set(settings_));
     replica_->set_registry([this](Duration timeout) { return read_registration(timeout); });
     tasks_.spawn(await_recovery(shard_server_->start()));
   } else {

@@ -84,6 +84,8 @@ struct Options {
   Duration get_max_maintenance_delay() const { return election_timeout / 16; }
 };
 
+class ReplicaSetClient;
+
 struct ClientOptions {
   // A member that has answered no late call for half of this time is checked. Unless it passes
   // within the other half, the client asks all members who is primary. A slow member gets longer.
@@ -92,6 +94,9 @@ struct ClientOptions {
   Duration probe_timeout = 500ms;
   // Pause after an attempt that failed without revealing a better member.
   Duration retry_delay = 10ms;
+  // Unless null: a client with follow_members. Another client of its set adopts its members before
+  // a discovery, because all that it knows may have been replaced while it was idle.
+  const ReplicaSetClient* following_client = nullptr;
 };
 
 }  // namespace waybill::replication

@@ -56,6 +56,14 @@ Error merge_outcome(Error error, bool outcome_unknown) {
   return error;
 }
 
+void adopt_followed_members(const ClientOptions& options, ReplicaSetClient& client) {
+  const ReplicaSetClient* following = options.following_client;
+  if (following == nullptr ||
+      following->get_replica_set().name() != client.get_replica_set().name())
+    return;
+  if (const auto members = following->find_live_members()) client.update_replica_set(*members);
+}
+
 }  // namespace
 
 ReplicaSetClient::ReplicaSetClient(Runtime& runtime, rpc::Client& client, ReplicaSet replica_set,
@@ -222,6 +230,7 @@ Task<Status> ReplicaSetClient::call_until_answered(Call& call, MonotonicTime dea
 
 Task<Status> ReplicaSetClient::call_each_member(Call& call, Policy policy) {
   const bool includes_primary = policy != Policy::follower;
+  adopt_followed_members(options_, *this);
   std::vector<MemberPointer> untried = members_;
   std::optional<Error> refusal;
   std::optional<Error> shed_error;
@@ -579,6 +588,7 @@ void ReplicaSetClient::start_watching(Watcher& watcher) {
 }
 
 void ReplicaSetClient::start_probes() {
+  adopt_followed_members(options_, *this);
   for (const MemberPointer& member : members_) {
     if (!std::exchange(member->is_probing, true)) probes_.spawn(probe_member(member));
   }
