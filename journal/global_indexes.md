@@ -76,6 +76,9 @@ are equal, the second has every holder of the moment between them. So the first 
 The lost shard had entries too, so the command first has every owner add its surviving documents. That costs one more pass over the collection. The load stores a batch, adds its holders, and deletes the documents that
 met a holder. Its checks read lost ranges, because a stale holder may point into them. A client that asks for a loaded key meets a holder in a lost range, and fails.
 
+Two runs on real processes restored 30,000 documents per shard beside 16 clients that took their keys, two step-downs and a move, once with two lost shards at a time. The commands refused exactly the 80 and the 52
+documents whose keys had been taken, and both indexes were valid after `accept-loss --ranges`.
+
 After `accept-loss` the documents are already stored, so no refusal can keep both; the command's warning names that. Two other faults were avoidable:
 
 - The recovered shard accepted a unique key whose entry it had lost. It now refuses from its lossy term until the rebuild.
@@ -105,15 +108,15 @@ disturbed, so these are rough. Server CPU time per operation, in µs:
 
 ## Deliberate bugs
 
-With `--emphasize global_indexes`, from seed 1:
+`tests/mutations/run.py` catches all five, without `--emphasize`:
 
 | Mutation | First seed | Checker |
 |---|---|---|
-| `backfill_skipped` | 3 | `lookup` |
-| `truncated_lookup_unchecked` | 4 | `lookup` |
-| `entry_removal_ignores_version` | 6 | `lookup` |
-| `entry_released_despite_claim` | 6 | `lookup` |
-| `indexed_write_repeats` | 13 | `exactly_once` |
+| `backfill_skipped` | 12 | `lookup` |
+| `entry_removal_ignores_version` | 12 | `lookup` |
+| `entry_released_despite_claim` | 15 | `lookup` |
+| `truncated_lookup_unchecked` | 41 | `lookup` |
+| `indexed_write_repeats` | 9 | `exactly_once` |
 
-The last passed 60 seeds at first. Jobs piled up on every shard, so a retry's candidates included the shard with its record, and retries came before the entry's removal. The workload now keeps few jobs, and repeats
+The last passed 60 seeds with `--emphasize global_indexes` at first. Jobs piled up on every shard, so a retry's candidates included the shard with its record, and retries came before the entry's removal. The workload now keeps few jobs, and repeats
 three of ten commands after up to 300 ms. Random faults did not catch a look-up that ignores the removal tokens in 60 seeds; only its scenario does.

@@ -40,6 +40,12 @@ for (const flags of [
   });
 }
 
+test('look-ups by a global index are answered correctly during moves', async () => {
+  const flags = { collection: 'referenced', mix: 'references', 'reference-index': 'global' };
+  const { latencies } = await runCorrectBench({ ...flags, 'move-interval-ms': 200, rate: 1000 });
+  assert.ok(latencies.reference_read.count > 0, JSON.stringify(latencies));
+});
+
 test('a collection that bench did not create is refused and left unchanged', async () => {
   const collection = (await cluster.connect()).db('ravelo').collection('production');
   // The marker of an earlier collection of that name must not count.
