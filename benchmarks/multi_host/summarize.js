@@ -313,7 +313,11 @@ function judgeBaseline(seconds) {
 function judgeCores() {
   const cores = getSum(Object.values(sumCoresByRole()));
   const maxCores = (85 * offeredRate) / 750_000;
-  return [`At most ${maxCores.toFixed(1)} server cores`, cores.toFixed(1), cores <= maxCores];
+  return [
+    `At most ${maxCores.toFixed(1)} server cores`,
+    cores.toFixed(1),
+    cores > 0 && cores <= maxCores,
+  ];
 }
 
 /**

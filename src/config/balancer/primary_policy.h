@@ -30,7 +30,8 @@ struct PrimaryMove {
 std::vector<PrimaryMove> plan_primary_moves(const std::vector<PrimaryPlacement>& placements);
 
 // Evens out the primaries over failure domains first, and then over hosts as far as that keeps the
-// domains even. A host that `domains_by_host` lacks is a domain of its own.
+// domains even: a move to another domain can come with one that returns a primary. A host that
+// `domains_by_host` lacks is a domain of its own.
 std::vector<PrimaryMove> plan_domain_moves(
     const std::vector<PrimaryPlacement>& placements,
     const std::map<std::string, std::string>& domains_by_host);

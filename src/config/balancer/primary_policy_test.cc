@@ -1,10 +1,13 @@
 #include "config/balancer/primary_policy.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
 #include <map>
+#include <random>
+#include <set>
 
 namespace waybill::config {
 namespace {
@@ -87,6 +90,60 @@ TEST(PrimaryDomainTest, SpreadsOverDomainsBeforeHosts) {
   auto all_domains = domains;
   all_domains["a3"] = "a";
   EXPECT_TRUE(plan_domain_moves(placements, all_domains).empty());
+}
+
+// 60 shards on 20 groups of three hosts, one of each group in each zone. Every move changes zones.
+class PrimaryZoneTest : public ::testing::Test {
+ protected:
+  void add_shard(std::size_t primary_zone) {
+    PrimaryPlacement placement{.shard = ShardId(placements.size())};
+    for (std::size_t zone = 0; zone < 3; ++zone) {
+      const std::string host = fmt::format("host{}-{}", placements.size() % 20, zone);
+      domains[host] = std::to_string(zone);
+      (zone == primary_zone ? placement.host : placement.successor_hosts.emplace_back()) = host;
+    }
+    placements.push_back(std::move(placement));
+  }
+
+  // Returns the number of moves.
+  int apply_plans() {
+    int move_count = 0;
+    for (auto moves = plan_domain_moves(placements, domains); !moves.empty() && move_count < 1000;
+         moves = plan_domain_moves(placements, domains)) {
+      for (const PrimaryMove& move : moves) {
+        PrimaryPlacement& placement = placements[to_underlying(move.shard)];
+        std::swap(placement.host, *std::ranges::find(placement.successor_hosts, move.host));
+        ++move_count;
+      }
+    }
+    return move_count;
+  }
+
+  std::size_t count_primary_hosts() const {
+    std::set<std::string> hosts;
+    for (const PrimaryPlacement& placement : placements) hosts.insert(placement.host);
+    return hosts.size();
+  }
+
+  std::vector<PrimaryPlacement> placements;
+  std::map<std::string, std::string> domains;
+};
+
+TEST_F(PrimaryZoneTest, EvensOutHostsAfterRandomElections) {
+  for (std::uint32_t seed = 0; seed < 100; ++seed) {
+    std::mt19937 random(seed);
+    placements.clear();
+    while (placements.size() < 60) add_shard(random() % 3);
+    EXPECT_LE(apply_plans(), 40) << "seed " << seed;
+    ASSERT_EQ(count_primary_hosts(), 60) << "seed " << seed;
+  }
+}
+
+TEST_F(PrimaryZoneTest, ReturnedZoneTakesOnePrimaryFromEachHostWithTwo) {
+  while (placements.size() < 40) add_shard(placements.size() / 20);
+  while (placements.size() < 60) add_shard(placements.size() % 2);
+  EXPECT_EQ(apply_plans(), 20);
+  EXPECT_EQ(count_primary_hosts(), 60);
 }
 
 }  // namespace
