@@ -121,6 +121,7 @@ bool ShardDirectory::has_unaffected_traffic(std::optional<ShardId> shard) {
 
 std::vector<std::string> ShardDirectory::list_commit_evidence() const {
   std::vector<std::string> messages;
+  messages.reserve(shards_.size());
   for (const auto& [shard, state] : shards_) {
     messages.push_back(state.client->get_commit_evidence().SerializeAsString());
   }

@@ -79,6 +79,7 @@ TEST_F(NonVotingScenario, IsNotNeededAfterAPowerCutAndUsesNoSpare) {
 
 TEST_F(NonVotingScenario, KnowsOfAWriteThatTheVotersDisksLack) {
   std::vector<simulated_runtime::DiskImage> old_disks;
+  old_disks.reserve(voters_.size());
   for (Process* voter : voters_) old_disks.push_back(voter->capture_disk());
   const Operation write = save_event(0, moved_key);
   wait_for_convergence();
