@@ -89,11 +89,13 @@ def case():
         read_only_target = check_read_only(deployment)
         router = deployment.add_node("router-1", "router")
         router.settings["credentials_directory"] = issue_credentials(
-            deployment, "new-host", "--host", "new-host.example"
+            deployment, "new-host", "--host", "new-host.example", "192.0.2.7"
         )
         wait_until(router.start().is_listening, "the new router")
         deployment.routers.append(router)
-        assert is_trusted(router, deployment.credentials, "new-host.example")
+        for host in ("new-host.example", "192.0.2.7"):
+            assert is_trusted(router, deployment.credentials, host)
+            assert not is_trusted(deployment.routers[0], deployment.credentials, host)
         deployment.connect(1).app.items.insert_one({"_id": 2})
         deployment.nodes.pop(router.name).stop()
 

@@ -6,6 +6,7 @@ The command is paused during the load of Tuesday's backup. The first argument sa
   second_reset  It is killed, and the shard is lost and reset again.
   config_loss   It is killed, and recover-config replaces the config service.
   failover      The shard's primary is killed, and the command continues.
+The next command loads Monday's backup, or with --same-backup Tuesday's again.
 Expected: every request for the range is refused until one command has exited with 0. The range then
 holds exactly that command's backup, and no later command brings back a deleted document.
 """
@@ -115,7 +116,8 @@ def case():
                 process.send_signal(signal.SIGCONT)
                 day, count, exit_status = "tuesday", DOCUMENT_COUNT, process.wait(120)
             else:
-                day, count = "monday", 500
+                is_same_backup = "--same-backup" in sys.argv
+                day, count = ("tuesday", DOCUMENT_COUNT) if is_same_backup else ("monday", 500)
                 exit_status = restore_shard(deployment, "shard0", backups[day]).returncode
             if exit_status != 0:
                 return f"the load of {day}'s backup exits with {exit_status}"

@@ -1,11 +1,13 @@
 """Two members of the named set are lost with their addresses.
 
 Expected: force-members makes the third serve with two new members, and can be repeated. It is
-refused while a second member runs. The lost members are retired when they return.
+refused while a second member runs. A backup then has every document. The lost members are retired
+when they return.
 """
 
 import sys
 
+from archive_support import read_backup_documents, take_backup
 from deployment import Deployment
 from harness import run_case, wait_until
 from recovery_support import restart_router, wait_for_replication
@@ -34,6 +36,9 @@ def case():
             deployment.run(*command, "--yes")
         deployment.sets[SET_NAME] = [survivor, *added]
         deployment.wait_for_members(SET_NAME)
+        deployment.write_settings()
+        if (count := len(list(read_backup_documents(take_backup(deployment))))) != DOCUMENT_COUNT:
+            return f"the backup has {count} documents"
         items.insert_one({"_id": "later"})
 
         for member in (primary, follower):
