@@ -28,7 +28,7 @@ bool can_detect_free_space(Process& member) {
 
 bool is_intact(Process* member) {
   return member->is_retired() ||
-         (member->is_running() &&
+         (member->is_running_member() &&
           member->get_host().disk.get_faults().unreadable_directory.empty() &&
           member->get_status().damage().empty() && member->can_read_store());
 }

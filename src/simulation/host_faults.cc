@@ -23,7 +23,10 @@ Task<> FaultInjector::move_to_other_host(Process& target) {
   const std::string& lagging_name = random_.choose_element(others)->get_name();
   if (random_.draw_boolean(0.8)) fabric_.isolate_host(lagging_name);
   co_await sleep_for(runtime_, random_.draw_duration(0s, 500ms));
-  if (damage_budget_.reserve_member(target)) {
+  // The manual has a retired disk deleted. Its member may since have joined again as a spare.
+  const bool is_retired =
+      former_disk.find_inode(data_directory + "/replication/retired") != nullptr;
+  if (!is_retired && damage_budget_.reserve_member(target)) {
     WAYBILL_LOG(runtime_, warning, "former_host_restored", "target={}", target.get_name());
     target.kill();
     former_disk.get_faults() = {};
