@@ -181,8 +181,11 @@ try {
   const total = await accounts
     .aggregate([{ $group: { _id: 0, sum: { $sum: '$balance' } } }])
     .next();
-  assert.equal(total?.sum, expectedSum);
   console.log(tables.join('\n\n'));
+  if (total?.sum !== expectedSum) {
+    console.error(`the balances add up to ${total?.sum}; expected ${expectedSum}`);
+    process.exitCode = 1;
+  }
 } finally {
   await cluster.destroy();
 }
