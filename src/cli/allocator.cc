@@ -1,5 +1,6 @@
 #include "cli/allocator.h"
 
+#include <fcntl.h>
 #include <jemalloc/jemalloc.h>
 #include <linux/mman.h>
 #include <pthread.h>
@@ -9,8 +10,8 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <charconv>
 #include <condition_variable>
-#include <fstream>
 #include <limits>
 #include <mutex>
 #include <span>
@@ -20,6 +21,7 @@
 #include "base/bytes.h"
 #include "base/check.h"
 #include "runtime/real/deferred_call.h"
+#include "runtime/real/posix.h"
 #include "runtime/real/resource_shortage.h"
 #include "runtime/real/thread_cache.h"
 #include "runtime/real/thread_priority.h"
@@ -240,10 +242,17 @@ void disable_thread_cache() {
 }  // namespace
 
 std::uint64_t measure_anonymous_bytes() {
-  std::uint64_t size = 0;
-  std::uint64_t resident_pages = 0;
-  std::uint64_t file_pages = 0;
-  std::ifstream("/proc/self/statm") >> size >> resident_pages >> file_pages;
+  // Opening the file takes most of the time, and fails at the limit of open files.
+  thread_local FileDescriptor file;
+  if (!file.is_open()) file = FileDescriptor(::open("/proc/self/statm", O_RDONLY | O_CLOEXEC));
+  std::array<char, 256> text;
+  const char* const end =
+      text.data() + std::max<ssize_t>(::pread(file.get(), text.data(), text.size(), 0), 0);
+  std::array<std::uint64_t, 3> fields{};
+  const char* position = text.data();
+  for (std::uint64_t& field : fields)
+    position = std::min(std::from_chars(position, end, field).ptr + 1, end);
+  const auto [total_pages, resident_pages, file_pages] = fields;
   return (resident_pages - file_pages) * std::uint64_t(::getpagesize());
 }
 

@@ -57,9 +57,9 @@ struct Options {
   // The most that is in transit from the donor, and the most that awaits its commit on the
   // recipient.
   std::uint64_t migration_window_bytes = 4 * mebibyte;
-  // For a migration that names no limit. Zero means unthrottled, which is about eight times as
-  // fast and multiplies the p99 latency of other ranges. See journal/migration_stalls.md.
-  std::uint64_t migration_bytes_per_second = 24 * mebibyte;
+  // For a migration that names no limit. With zero, only the I/O budget paces it, which can double
+  // the speed and exceed the latency target of writes. See journal/fast_moves.md.
+  std::uint64_t migration_bytes_per_second = 64 * mebibyte;
   // For this long after a shard gains a range, writes skip the group commit delay, because those to
   // that range have already waited for the fence.
   Duration expedited_write_duration = 3ms;
