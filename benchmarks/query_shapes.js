@@ -3,6 +3,7 @@
 // with one client, and fails unless both give the same answers.
 // Usage: benchmarks/query_shapes.js [--documents 1000000] [--rounds 3] [--seconds 1] [--only REGEX]
 //                                   [--systems waybill,mongodb] [--server-cpus LIST] [--set NAME=VALUE]
+//                                   [--summary]
 import assert from 'node:assert/strict';
 import { createHash } from 'node:crypto';
 import { parseArgs } from 'node:util';
@@ -19,6 +20,8 @@ const { values: options } = parseArgs({
     seconds: { type: 'string', default: '1' },
     only: { type: 'string', default: '' },
     systems: { type: 'string', default: 'waybill,mongodb' },
+    // Prints only the shapes with the highest ratios.
+    summary: { type: 'boolean', default: false },
     'server-cpus': { type: 'string' },
     set: { type: 'string', multiple: true },
   },
@@ -67,7 +70,9 @@ async function measureSystem(system) {
     for (const [name, runQuery] of Object.entries(listShapes(database, size))) {
       if (!new RegExp(options.only).test(name)) continue;
       const { cpuMs, wallMs } = await measureShape(meter, name, runQuery);
-      console.error(`${system} | ${name} | ${cpuMs.toFixed(2)} | ${wallMs.toFixed(2)}`);
+      assert.ok(cpuMs > 0, `"${name}" took cpuMs=${cpuMs} on ${system}`);
+      if (!options.summary)
+        console.error(`${system} | ${name} | ${cpuMs.toFixed(2)} | ${wallMs.toFixed(2)}`);
       const row = samples.get(name) ?? {};
       samples.set(name, row);
       row[system] ??= { cpuMs: [], wallMs: [] };
@@ -92,7 +97,10 @@ const rows = [...samples].map(([name, row], index) => [
   ratios[index].toFixed(2),
 ]);
 const columns = systems.flatMap((system) => [`${system} CPU ms`, `${system} wall ms`]);
-console.log(formatMarkdownTable(['Shape', ...columns, 'CPU ratio'], rows));
+const shownRows = options.summary
+  ? rows.toSorted((left, right) => Number(right.at(-1)) - Number(left.at(-1))).slice(0, 16)
+  : rows;
+console.log(formatMarkdownTable(['Shape', ...columns, 'CPU ratio'], shownRows));
 console.log(
   `CPU ratio: median ${getMedian(ratios).toFixed(2)}, most ${Math.max(...ratios).toFixed(2)}`,
 );

@@ -184,6 +184,7 @@ Status parse_options(DocumentView specification, std::uint16_t& bits) {
   for (const auto& [name, value] : specification) {
     const auto* const option = std::ranges::find(options, name, &Option::name);
     if (option != options.end()) {
+      if (value.is_null()) continue;
       ASSIGN_OR_RETURN(const std::size_t index, parse_option(*option, value));
       option->set_index(bits, index);
     } else if (name != "locale" && name != "version") {

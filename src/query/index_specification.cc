@@ -318,6 +318,8 @@ Result<IndexSpecification> IndexSpecification::parse(DocumentView specification,
     return make_error(ErrorCode::bad_value, "The index name '{}' is reserved", index.name);
   }
   const ValueView version = specification.get("v");
+  if (!version.is_missing() && !version.is_number())
+    return make_error(ErrorCode::type_mismatch, "the index version v must be a number");
   if (!version.is_missing() && version.to_exact_int64() != 1 && version.to_exact_int64() != 2) {
     return refuse_index("the index version v={} is not 1 or 2", document::format_value(version));
   }

@@ -273,6 +273,37 @@ test('only MongoDB omits the points of a 2d index beyond the 180th meridian', as
   assert.deepEqual(results, [['22 km', '100 km'], ['100 km']]);
 });
 
+test('a polygon can have several longitudes of a pole', async () => {
+  const collections = getCollections('poles');
+  const shapes = new Shapes(3);
+  const documents = Array.from({ length: 200 }, (_, _id) => ({
+    _id,
+    place: shapes.generatePosition(),
+  }));
+  for (const collection of collections) {
+    await collection.insertMany(documents);
+    await collection.createIndex({ place: '2dsphere' });
+  }
+  for (const width of [10, 40, 120]) {
+    const corners = [
+      [-5, 80],
+      [width, 80],
+      [width, 90],
+      [-5, 90],
+    ];
+    for (let first = 0; first < corners.length; first++) {
+      const ring = [...corners.slice(first), ...corners.slice(0, first + 1)];
+      const filter = {
+        place: { $geoWithin: { $geometry: { type: 'Polygon', coordinates: [ring] } } },
+      };
+      const ids = await compareResults(collections, filter, (collection) =>
+        collection.distinct('_id', filter),
+      );
+      assert.ok(ids.length > 0);
+    }
+  }
+});
+
 test('legacy points, writes and malformed input are treated alike', async () => {
   const collections = getCollections('couriers');
   const point = { type: 'Point', coordinates: [1, 1] };

@@ -126,16 +126,23 @@ Result<ValueView> get_key_value(DocumentView document, std::string_view path) {
 }  // namespace
 
 Status MergeSpecification::parse_target(ValueView value) {
-  const DocumentView names = value.is_document() ? value.as_document() : DocumentView();
-  const ValueView collection_name = value.is_document() ? names.get("coll") : value;
-  const ValueView database_name = names.get("db");
-  if (!collection_name.is_string() || (!database_name.is_missing() && !database_name.is_string()) ||
-      names.count_fields() > (database_name.is_missing() ? 1 : 2)) {
-    return make_error(ErrorCode{51178}, "$merge.into must be a name, or {{db, coll}} with names");
+  if (value.is_string()) {
+    collection = value.as_string();
+    return {};
   }
-  collection = collection_name.as_string();
-  if (database_name.is_string()) database = database_name.as_string();
-  return {};
+  if (!value.is_document())
+    return make_error(ErrorCode{51178}, "$merge.into must be a name, or {{db, coll}} with names");
+  for (const auto& [name, part] : value.as_document()) {
+    if (name != "db" && name != "coll")
+      return make_error(ErrorCode{40415}, "BSON field '$merge.into.{}' is an unknown field.", name);
+    if (part.is_nullish()) continue;
+    if (!part.is_string())
+      return make_error(ErrorCode::type_mismatch, "$merge.into.{} must be a string", name);
+    if (name == "db") database = part.as_string();
+    if (name == "coll") collection = part.as_string();
+  }
+  if (value.as_document().get("coll").is_string()) return {};
+  return make_error(ErrorCode{5786801}, "$merge.into.coll is required");
 }
 
 Status MergeSpecification::parse_paths(ValueView value) {
@@ -159,14 +166,17 @@ Status MergeSpecification::parse_argument(const Field& argument) {
   const auto& [name, value] = argument;
   if (name == "into") return parse_target(value);
   if (name == "on") return parse_paths(value);
-  if (name == "whenNotMatched") return parse_action(unmatched_actions, argument, unmatched_action);
+  if (name == "whenNotMatched")
+    return value.is_null() ? Status() : parse_action(unmatched_actions, argument, unmatched_action);
   if (name == "let") {
     if (value.is_document() || value.is_null()) return {};
     return make_error(ErrorCode::type_mismatch, "$merge.let must be an object");
   }
   if (name != "whenMatched")
     return make_error(ErrorCode{40415}, "BSON field '$merge.{}' is an unknown field.", name);
-  if (!value.is_array()) return parse_action(matched_actions, argument, matched_action);
+  if (value.is_string()) return parse_action(matched_actions, argument, matched_action);
+  if (!value.is_array())
+    return make_error(ErrorCode{51191}, "$merge.whenMatched must be a string or an array");
   matched_action = MatchedAction::pipeline;
   stages_ = value.payload();
   return {};
@@ -206,7 +216,7 @@ Result<MergeSpecification> MergeSpecification::parse(ValueView operand,
     return result;
   }
   if (!operand.is_document())
-    return make_error(ErrorCode{51182}, "$merge requires a string or an object");
+    return make_error(ErrorCode::type_mismatch, "$merge requires a string or an object");
   const DocumentView arguments = operand.as_document();
   for (const Field& argument : arguments) RETURN_IF_ERROR(result.parse_argument(argument));
   if (arguments.get("into").is_missing())

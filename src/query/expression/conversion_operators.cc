@@ -27,6 +27,21 @@ std::optional<Number> parse_number(std::string_view text) {
   return number;
 }
 
+// MongoDB refuses only the prefix "0x" at the very start, and accepts hexadecimal otherwise.
+std::optional<double> parse_double(std::string_view text) {
+  const std::string_view digits =
+      text.substr(text.starts_with('+') || text.starts_with('-') ? 1 : 0);
+  if (!(digits.starts_with("0x") || digits.starts_with("0X")) || text.starts_with("0x"))
+    return parse_number<double>(text);
+  if (digits.size() == 2 || (!absl::ascii_isxdigit(digits[2]) && digits[2] != '.'))
+    return std::nullopt;
+  double number = 0;
+  const auto [end, error] =
+      std::from_chars(digits.begin() + 2, digits.end(), number, std::chars_format::hex);
+  if (error != std::errc() || end != digits.end()) return std::nullopt;
+  return text.starts_with('-') ? -number : number;
+}
+
 std::optional<std::int64_t> convert_to_integer(ValueView value) {
   if (value.is_boolean()) return value.as_boolean() ? 1 : 0;
   return value.is_string() ? parse_number<std::int64_t>(value.as_string())
@@ -34,7 +49,7 @@ std::optional<std::int64_t> convert_to_integer(ValueView value) {
 }
 
 std::optional<double> convert_to_double(ValueView value) {
-  if (value.is_string()) return parse_number<double>(value.as_string());
+  if (value.is_string()) return parse_double(value.as_string());
   if (value.is_boolean()) return value.as_boolean() ? 1 : 0;
   if (value.type() == BsonType::date) return static_cast<double>(value.as_date());
   if (!value.is_number()) return std::nullopt;

@@ -83,6 +83,11 @@ class ExpressionParser {
     if (specification.is_string() && specification.as_string().starts_with('$')) {
       return parse_path(specification.as_string().substr(1));
     }
+    if (specification.is_string() &&
+        specification.as_string().size() >= document::max_document_bytes) {
+      return make_error(ErrorCode{16493}, "a string constant must have fewer than {} bytes",
+                        document::max_document_bytes);
+    }
     if (!specification.is_container()) return make_constant(specification);
     const DocumentView document = specification.as_document();
     if (specification.is_array() || !document.get_first_field().name.starts_with('$')) {
@@ -155,7 +160,8 @@ class ExpressionParser {
     if (name == "$literal" || name == "$const") return make_constant(operand);
     if (name == "$rand") {
       if (!operand.is_container() || !operand.as_document().empty()) {
-        return make_error(ErrorCode{3040501}, "$rand does not accept arguments");
+        return make_error(ErrorCode{operand.is_container() ? 3040501 : 10065},
+                          "$rand does not accept arguments");
       }
       const bool is_repeatable = random_source_ == &context_ && context_.repeats_random_values;
       return Expression{

@@ -106,7 +106,8 @@ Result<Value> compute_get_field(const Arguments& arguments) {
 // $setField, or without a value $unsetField.
 Result<Value> compute_set_field(const Arguments& arguments) {
   if (!is_field_name(arguments[0]))
-    return arguments.make_argument_error(4161107, "a field name", arguments[0]);
+    return arguments.make_argument_error(arguments[0].is_string() ? 9534700 : 4161107,
+                                         "a field name", arguments[0]);
   if (arguments[1].is_nullish()) return Value::make_null();
   if (!arguments[1].is_document())
     return arguments.make_argument_error(4161105, "a document", arguments[1]);

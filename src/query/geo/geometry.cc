@@ -95,6 +95,11 @@ class GeoJsonParser {
     for (const Field& element : array.as_document()) {
       ASSIGN_OR_RETURN(const Point point, parse_position(element.value));
       if (!vertices.empty() && vertices.back() == point) continue;
+      if (!vertices.empty() && std::abs(point.y) == 90 && vertices.back().y == point.y) {
+        // A pole has every longitude. A ring must keep its first and its last vertex.
+        if (vertices.size() > 1) vertices.back() = point;
+        continue;
+      }
       if (!vertices.empty() && are_antipodal(vertices.back(), point))
         return make_geometry_error("an edge cannot end at the antipode of its start",
                                    element.value);

@@ -38,6 +38,9 @@ Status check_argument(const Field& argument) {
     return make_error(ErrorCode::type_mismatch, "$geoNear.{} must be {}", argument.name,
                       description);
   };
+  if ((name == "distanceField" || name == "includeLocs") && !value.is_string())
+    return make_error(ErrorCode{name == "distanceField" ? 16606 : 16607},
+                      "$geoNear.{} must be a string", name);
   if (name == "distanceField" || name == "includeLocs" || name == "key") {
     RETURN_IF_ERROR(require_type(value.is_string(), "a string"));
     if (name == "key" && value.as_string().empty())
@@ -82,6 +85,9 @@ Status expand_near_stage(ValueView operand, const QueryContext& context, Builder
   ASSIGN_OR_RETURN(const Expression center, parse_expression(arguments.get("near"), context));
   if (center.kind != Expression::Kind::constant)
     return make_error(ErrorCode{5860402}, "$geoNear.near must be a constant");
+  if (!center.constant.view().is_container())
+    return make_error(ErrorCode{5860401},
+                      "$geoNear.near must be a GeoJSON point or a legacy point");
   if (arguments.get("distanceField").is_missing())
     return make_error(ErrorCode{16606}, "$geoNear requires 'distanceField'");
   if (arguments.get("key").is_missing())

@@ -20,17 +20,24 @@ bool is_near_operator(std::string_view name) {
   return name == "$near" || name == "$nearSphere" || name == "$geoNear";
 }
 
-Error make_near_error(const Field& field, std::string_view requirement) {
-  return make_error(ErrorCode::bad_value, "{} {}, found {}", field.name, requirement,
+Error make_near_error(const Field& field, std::string_view requirement,
+                      ErrorCode code = ErrorCode::bad_value) {
+  return make_error(code, "{} {}, found {}", field.name, requirement,
                     document::format_value(field.value));
 }
 
-// Several limits all apply.
+// Several limits all apply. MongoDB has its own codes for those that follow a legacy point.
 Status parse_limit(const Field& limit, Proximity& proximity) {
+  const auto select_code = [&](int legacy_code) {
+    return proximity.unit == Unit::meters ? ErrorCode::bad_value : ErrorCode{legacy_code};
+  };
   if (limit.name != "$maxDistance" && limit.name != "$minDistance")
-    return make_error(ErrorCode::bad_value, "{} is not a valid argument of $near", limit.name);
-  if (!limit.value.is_number() || !(limit.value.to_double() >= 0))
-    return make_near_error(limit, "must be a non-negative number");
+    return make_error(select_code(34413), "{} is not a valid argument of $near", limit.name);
+  if (!limit.value.is_number() || !(limit.value.to_double() >= 0)) {
+    const int type_code = limit.name == "$maxDistance" ? 16895 : 16893;
+    return make_near_error(limit, "must be a non-negative number",
+                           select_code(limit.value.is_number() ? type_code + 1 : type_code));
+  }
   if (limit.name == "$maxDistance") {
     proximity.max_distance = std::min(proximity.max_distance, limit.value.to_double());
   } else {

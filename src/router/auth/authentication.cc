@@ -113,7 +113,7 @@ Task<Status> run_sasl_continue(Context& context) {
 }
 
 Task<Status> run_connection_status(Context& context) {
-  context.request.arguments.ignore_fields({"showPrivileges"});
+  context.request.arguments.get_boolean_or_number("showPrivileges");
   CO_RETURN_IF_ERROR(context.request.arguments.finish());
   const security::User* user = context.connection.login.get_user();
   document::Builder& reply = context.reply;

@@ -199,7 +199,7 @@ std::int64_t read_scale(Arguments& arguments) {
   const std::int64_t scale = arguments.get_count("scale").value_or(1);
   if (scale == 0)
     arguments.record_error(make_error(ErrorCode::bad_value, "scale must be at least 1"));
-  return std::max<std::int64_t>(scale, 1);
+  return std::clamp<std::int64_t>(scale, 1, INT32_MAX);
 }
 
 void append_storage_statistics(document::Builder& builder, const DataSize& size,

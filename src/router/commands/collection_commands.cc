@@ -294,16 +294,17 @@ Task<Status> run_data_size(Context& context) {
                                      messages::get_database_part(request.collection_name)));
   request.arguments.refuse_fields({"keyPattern", "min", "max", "maxSize", "maxObjects"});
   // The totals are exact and need no scan.
-  request.arguments.get_boolean_or_number("estimate");
+  const bool is_estimate = request.arguments.get_boolean_or_number("estimate");
   CO_RETURN_IF_ERROR(request.arguments.finish());
   CO_ASSIGN_OR_RETURN(
       const ShardSizes sizes,
       co_await measure_collection(context, request.collection_name, /*includes_indexes=*/false));
   const DataSize total = sum_sizes(sizes);
   const Duration duration = context.services.runtime.get_monotonic_time() - context.start_time;
-  context.reply.append_integer("size", total.bytes)
-      .append_integer("numObjects", total.count)
-      .append_integer("millis", to_milliseconds(duration));
+  context.reply.append_int64("size", total.bytes)
+      .append_int64("numObjects", total.count)
+      .append_int64("millis", to_milliseconds(duration))
+      .append_boolean("estimate", is_estimate);
   co_return {};
 }
 

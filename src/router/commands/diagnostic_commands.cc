@@ -105,11 +105,12 @@ Task<Status> run_server_status(Context& context) {
   Services& services = context.services;
   const Duration uptime = services.runtime.get_monotonic_time() - services.start_time;
   const auto connection_count = static_cast<std::int64_t>(services.connection_count);
-  document::Builder& reply = context.reply;
+  document::Builder reply;
   reply.append_string("host", services.rpc_client.get_identity().member_name)
       .append_string("version", mongodb_version)
       .append_string("process", "mongos")
-      .append_int64("uptime", uptime / 1s)
+      .append_double("uptime", static_cast<double>(uptime / 1s))
+      .append_int64("uptimeEstimate", uptime / 1s)
       .append_int64("uptimeMillis", to_milliseconds(uptime))
       .append_date("localTime", services.get_unix_ms())
       .begin_document("connections")
@@ -151,6 +152,13 @@ Task<Status> run_server_status(Context& context) {
       .end_nested()
       .end_nested()
       .end_nested();
+  const std::string status = reply.finish();
+  for (const document::Field& field : DocumentView(status)) {
+    // {<section>: 0} omits that section.
+    const ValueView selection = context.request.body.get(field.name);
+    if (!field.value.is_document() || selection.is_missing() || selection.is_truthy())
+      context.reply.append_field(field);
+  }
   co_return {};
 }
 

@@ -278,6 +278,10 @@ Task<Status> run_drop_indexes(Context& context) {
 
 Task<Status> run_list_indexes(Context& context) {
   CO_ASSIGN_OR_RETURN(const CursorOptions options, read_cursor_options(context.request.arguments));
+  for (const std::string_view name : {"includeBuildUUIDs", "includeIndexBuildInfo"}) {
+    if (context.request.arguments.get_boolean_or_number(name))
+      context.request.arguments.refuse_fields({name});
+  }
   CO_RETURN_IF_ERROR(context.request.arguments.finish());
   CO_ASSIGN_OR_RETURN(const auto summary,
                       co_await read_summary(context, /*waits_for_index_change=*/false));

@@ -3,6 +3,7 @@
 #include "document/compare.h"
 #include "document/json.h"
 #include "messages/collection_metadata.h"
+#include "query/arithmetic.h"
 #include "router/auth/auth.h"
 #include "router/catalog/collection_options.h"
 #include "router/catalog/views.h"
@@ -25,28 +26,27 @@ Result<IndexChange> parse_index_change(DocumentView index) {
     if (name != "name" && name != "keyPattern" && name != "expireAfterSeconds" && name != "hidden")
       return make_unsupported_error(fmt::format("collMod.index.{}", name));
   }
-  const ValueView name = index.get("name");
-  const ValueView pattern = index.get("keyPattern");
-  if (!(name.is_string() && pattern.is_missing()) &&
-      !(pattern.is_document() && name.is_missing())) {
+  Arguments arguments("collMod.index", index);
+  const ValueView name = arguments.get_typed_value("name", BsonType::string);
+  const ValueView pattern = arguments.get_typed_value("keyPattern", BsonType::document);
+  IndexChange change{name.is_string() ? name : pattern};
+  if (!arguments.get_value("hidden").is_nullish())
+    change.is_hidden = arguments.get_boolean_or_number("hidden");
+  const ValueView seconds = arguments.get_value("expireAfterSeconds");
+  if (!seconds.is_number() && !seconds.is_nullish())
+    arguments.record_type_error("expireAfterSeconds", seconds, "number");
+  RETURN_IF_ERROR(arguments.finish());
+  if (name.is_missing() == pattern.is_missing()) {
     return make_error(ErrorCode::invalid_options,
                       "collMod.index needs either the string 'name' or the object 'keyPattern'");
   }
-  IndexChange change{name.is_string() ? name : pattern};
-  if (const ValueView hidden = index.get("hidden"); !hidden.is_nullish()) {
-    if (!hidden.is_boolean() && !hidden.is_number())
-      return make_error(ErrorCode::type_mismatch, "collMod.index.hidden must be a boolean");
-    change.is_hidden = hidden.is_truthy();
-  }
-  const ValueView seconds = index.get("expireAfterSeconds");
-  if (seconds.is_missing() && change.is_hidden) return change;
-  if (!seconds.is_number() || document::is_nan(seconds) || seconds.to_int64() < 0 ||
-      !std::in_range<std::int32_t>(seconds.to_int64())) {
+  if (seconds.is_nullish() && change.is_hidden) return change;
+  // MongoDB reads NaN as 0, which would delete every document.
+  if (!seconds.is_number() || document::is_nan(seconds) || query::coerce_to_int64(seconds) < 0) {
     return make_error(ErrorCode::invalid_options,
-                      "collMod.index needs 'hidden', or an expireAfterSeconds between 0 and "
-                      "2147483647");
+                      "collMod.index needs 'hidden', or an expireAfterSeconds of at least 0");
   }
-  change.expiry_seconds = seconds.to_int64();
+  change.expiry_seconds = std::min<std::int64_t>(query::coerce_to_int64(seconds), INT32_MAX);
   return change;
 }
 

@@ -96,9 +96,11 @@ Status read_own_sessions(Context& context, messages::SessionSelection& selection
 }  // namespace
 
 Task<Result<Documents>> run_current_operations_stage(Context& context, ValueView options) {
-  if (context.request.database != "admin" || !options.is_document()) {
+  if (!options.is_document())
+    co_return make_error(ErrorCode::type_mismatch, "$currentOp takes an object");
+  if (context.request.database != "admin") {
     co_return make_error(ErrorCode::invalid_namespace,
-                         "$currentOp takes an object, and must be run against the admin database");
+                         "$currentOp must be run against the admin database");
   }
   Arguments arguments("$currentOp", options.as_document());
   const bool includes_all_users = arguments.get_boolean("allUsers");

@@ -148,7 +148,7 @@ Task<Status> run_get_more(Context& context) {
   if (request.target.type() != BsonType::int64) {
     request.arguments.record_type_error("getMore", request.target, "long");
   }
-  const ValueView collection = request.arguments.get_value("collection");
+  const ValueView collection = request.arguments.get_typed_value("collection", BsonType::string);
   std::optional<std::uint64_t> batch_size = request.arguments.get_count("batchSize");
   if (batch_size == 0) batch_size.reset();
   CO_RETURN_IF_ERROR(request.arguments.finish());

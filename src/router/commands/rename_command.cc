@@ -28,6 +28,8 @@ Task<Status> run_rename_collection(Context& context) {
   request.set_drops_target(arguments.get_boolean("dropTarget"));
   // No collection is temporary, so both values mean the same.
   arguments.get_boolean("stayTemp");
+  if (!arguments.get_typed_value("collectionUUID", BsonType::binary).is_missing())
+    arguments.refuse_fields({"collectionUUID"});
   CO_RETURN_IF_ERROR(arguments.finish());
   CO_ASSIGN_OR_RETURN(*request.mutable_target(), parse_collection_name(to));
   CO_RETURN_IF_ERROR(authorize_rename(context, source, request.target()));

@@ -13,9 +13,9 @@ bool is_forbidden_in_database(char character) {
          character == ' ' || character == '"' || character == '$';
 }
 
-Status check_name_is_string(document::ValueView name) {
+Status check_name_is_string(document::ValueView name, ErrorCode code) {
   if (name.is_string()) return {};
-  return make_error(ErrorCode::invalid_namespace, "collection name has invalid type {}",
+  return make_error(code, "collection name has invalid type {}",
                     document::get_type_name(name.type()));
 }
 
@@ -52,12 +52,13 @@ Status validate_database_name(std::string_view database) {
 
 Result<std::string> make_collection_name(std::string_view database, document::ValueView collection,
                                          std::string buffer) {
-  RETURN_IF_ERROR(check_name_is_string(collection));
+  RETURN_IF_ERROR(check_name_is_string(collection, ErrorCode::invalid_namespace));
   return join_name(database, collection.as_string(), std::move(buffer));
 }
 
 Result<std::string> parse_collection_name(document::ValueView name) {
-  RETURN_IF_ERROR(check_name_is_string(name));
+  RETURN_IF_ERROR(
+      check_name_is_string(name, name.is_nullish() ? ErrorCode{40414} : ErrorCode::type_mismatch));
   const std::string_view text = name.as_string();
   const bool has_collection = text.find('.') != std::string_view::npos;
   return join_name(messages::get_database_part(text),

@@ -75,7 +75,7 @@ Result<ReadPreference> parse_read_mode(std::string_view mode) {
   if (mode == "secondary") return ReadPreference::secondary;
   if (mode == "secondaryPreferred") return ReadPreference::secondary_preferred;
   if (mode == "nearest") return ReadPreference::nearest;
-  return make_error(ErrorCode::failed_to_parse, "$readPreference.mode='{}' is not valid", mode);
+  return make_error(ErrorCode::bad_value, "$readPreference.mode='{}' is not valid", mode);
 }
 
 // A member's only tag is failure_domain, so a tag set with another one matches no member.
@@ -107,7 +107,9 @@ Status parse_read_preference(const document::Field& field, SharedFields& request
   ReadSettings& read = request.read;
   RETURN_IF_ERROR(check_type(field, BsonType::document));
   Arguments arguments(field.name, field.value.as_document());
-  ASSIGN_OR_RETURN(read.preference, parse_read_mode(arguments.get_string("mode")));
+  const ValueView mode = arguments.get_value("mode");
+  RETURN_IF_ERROR(check_type({"$readPreference.mode", mode}, BsonType::string));
+  ASSIGN_OR_RETURN(read.preference, parse_read_mode(mode.as_string()));
   RETURN_IF_ERROR(parse_tag_sets(arguments.get_array("tags"), read));
   const ValueView staleness = arguments.get_value("maxStalenessSeconds");
   if (staleness.is_number() && staleness.to_double() > 0) {
@@ -185,10 +187,14 @@ Status parse_write_concern(const document::Field& field, SharedFields& request) 
       members.is_missing() || (members.is_string() && members.as_string() == "majority") ||
       (members.is_number() && query::coerce_to_int64(members) <= max_satisfiable_member_count);
   if (!is_satisfiable) request.unsatisfiable_write_concern = members;
-  // As in MongoDB, any other wtimeout than a positive number is accepted.
+  // As in MongoDB, a wtimeout that is no positive number is ignored.
   if (const ValueView timeout_ms = arguments.get_value("wtimeout");
       timeout_ms.is_number() && timeout_ms.to_int64() > 0) {
-    request.write_timeout = std::min(timeout_ms.to_int64(), max_time_limit_ms) * 1ms;
+    if (timeout_ms.to_int64() > max_time_limit_ms) {
+      return make_error(ErrorCode::failed_to_parse, "writeConcern.wtimeout={} exceeds {}",
+                        document::format_value(timeout_ms), max_time_limit_ms);
+    }
+    request.write_timeout = timeout_ms.to_int64() * 1ms;
   }
   if (!arguments.has_unread_field()) return {};
   arguments.get_boolean_or_number("j");

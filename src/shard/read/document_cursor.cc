@@ -1,6 +1,7 @@
 #include "shard/read/document_cursor.h"
 
 #include <algorithm>
+#include <bit>
 #include <set>
 
 #include "messages/scan_changes.h"
@@ -16,8 +17,12 @@ namespace {
 
 using document::DocumentView;
 
-// A seek costs about as much as this many steps.
-constexpr std::size_t max_skipped_entry_count = 16;
+// A seek costs about as much as this many steps through the scan cache.
+constexpr std::size_t max_skipped_entry_count = 256;
+// The same limit after a value with more entries, because the next probably has as many.
+constexpr std::size_t min_skipped_entry_count = 2;
+// Of the examined documents of a batch. Later ones are not offered to the value cache.
+constexpr std::size_t max_offered_bytes = work_sizes::batch_bytes;
 // Of the seeks that precede a batch's first entry on the loop thread.
 constexpr std::size_t max_inline_prefix_count = 16;
 
@@ -210,6 +215,8 @@ Task<Status> DocumentCursor::read_batch(StoreContext& context, Visitor visitor,
   }
   context.store.resize_value_cache();
   if (!status.ok()) context.store.report_read_error(batch.snapshot, status.error());
+  if (!batch.uncached_documents.empty())
+    co_await context.store.cache_base_values(batch.snapshot, std::move(batch.uncached_documents));
   if (get_work_class(runtime) == WorkClass::maintenance) {
     batch.snapshot = {};
     co_await context.store.get_io_budget().acquire_bytes(storage::IoConsumer::scan,
@@ -259,6 +266,13 @@ bool DocumentCursor::Batch::count_entry(bool is_fast) {
                             has_slow_document || entry_count % entries_per_check == 0;
   if (is_check_due && runtime->get_monotonic_time() >= end_time) max_entries = entry_count;
   return entry_count < max_entries;
+}
+
+bool DocumentCursor::Batch::should_seek() const {
+  // The 1st, 4th, 16th, ... of such values tests whether they have become shorter.
+  const std::size_t number = long_run_count + 1;
+  const bool is_test = std::has_single_bit(number) && std::countr_zero(number) % 2 == 0;
+  return skipped_count >= (is_test ? max_skipped_entry_count : min_skipped_entry_count);
 }
 
 bool DocumentCursor::is_prefix_lookup() const {
@@ -353,11 +367,13 @@ Status DocumentCursor::read_entries(Batch& batch) {
     const KeyInterval& interval = intervals[is_ascending() ? count : intervals.size() - 1 - count];
     if (!interval.overlaps(remaining_)) continue;
     // A scan for distinct values ends a read in order to seek the next value.
-    do {
+    while (true) {
       batch.skipped_count = 0;
       RETURN_IF_ERROR(read_interval(batch, document::intersect_intervals(interval, remaining_)));
       if (batch.is_ended || batch.entry_count >= batch.max_entries) return {};
-    } while (batch.skipped_count == max_skipped_entry_count && interval.overlaps(remaining_));
+      if (!batch.should_seek() || !interval.overlaps(remaining_)) break;
+      ++batch.long_run_count;
+    }
     // An empty interval costs a seek, so it counts as an entry.
     if (interval.overlaps(remaining_)) set_position(is_ascending() ? interval.max : interval.min);
     ++batch.entry_count;
@@ -393,7 +409,7 @@ Status DocumentCursor::read_interval(Batch& batch, const KeyInterval& interval) 
     if (!status.ok()) return false;
     ++examined_key_count_;
     const bool is_continuing = batch.count_entry(has_fast_visits_ || counts_entries_) &&
-                               !batch.is_ended && batch.skipped_count < max_skipped_entry_count;
+                               !batch.is_ended && !batch.should_seek();
     // No read resumes after an error of the last, so that one does not need each position.
     if (is_continuing && batch.is_last_read) return true;
     if (!batch.skipped_prefix.empty()) {
@@ -443,6 +459,7 @@ Result<bool> DocumentCursor::filter_entry(Batch& batch, std::string_view key) co
       ++batch.skipped_count;
       return false;
     }
+    if (batch.skipped_count > 0) batch.long_run_count = 0;
     batch.skipped_prefix.clear();
     batch.skipped_count = 0;
   }
@@ -501,6 +518,8 @@ Result<bool> DocumentCursor::follows_known_entry(const Batch& batch, std::string
 
 Result<storage::Value> DocumentCursor::fetch_document(Batch& batch, std::string_view key) const {
   const std::string storage_key = schema_->make_document_key(key);
+  if (batch.mode == storage::ReadMode::blocking && batch.byte_count < max_offered_bytes)
+    return batch.snapshot.get_and_record(storage_key, batch.uncached_documents);
   if (batch.mode != storage::ReadMode::memory_only) return batch.snapshot.get(storage_key);
   // The batch has not suspended, so the store's current state is the snapshot's.
   std::optional<storage::Value> document = batch.store->get_cached(storage_key);

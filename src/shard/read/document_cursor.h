@@ -170,9 +170,15 @@ class DocumentCursor {
     // The entries with this prefix need no visit; see ScanPlan::distinct_field_count.
     std::string skipped_prefix;
     std::size_t skipped_count = 0;
+    // The consecutive values whose end was reached by a seek.
+    std::size_t long_run_count = 0;
+    // The fetched documents that the value cache lacked.
+    std::vector<storage::BaseValue> uncached_documents;
 
     // Counts an entry. Returns false at max_entries, which it lowers once `end_time` has passed.
     bool count_entry(bool is_fast);
+    // True if a scan for distinct values must seek the next one, instead of stepping to it.
+    bool should_seek() const;
     // Returns an error that ends this read, and leaves the next document to the last read.
     Error defer_slow_document();
   };

@@ -81,6 +81,8 @@ class ValueCache {
     evict_entries(0);
   }
   bool has_evicted() const { return !eviction_records_.empty(); }
+  // True if a few more entries would cause evictions.
+  bool is_full() const { return byte_count_ >= capacity_bytes_ - capacity_bytes_ / 16; }
   std::uint64_t get_byte_count() const { return byte_count_; }
 
  private:

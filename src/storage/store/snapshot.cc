@@ -24,10 +24,25 @@ Result<Value> Snapshot::get(std::string_view key, ReadMode mode) const {
     if (auto value = overrides_->changes.find(key)) return *std::move(value);
     return overrides_->state.get(key, mode);
   }
-  if (auto value = cached_values_.find(key)) return *std::move(value);
-  if (auto value = active_.find(key)) return *std::move(value);
-  if (auto value = frozen_.find(key)) return *std::move(value);
+  if (auto value = find_in_memory(key)) return *std::move(value);
   return base_->get(key, mode, CachePolicy::keep);
+}
+
+Result<Value> Snapshot::get_and_record(std::string_view key,
+                                       std::vector<BaseValue>& base_values) const {
+  constexpr std::size_t max_recorded_bytes = 16 * kibibyte;
+  if (overrides_) return get(key);
+  if (auto value = find_in_memory(key)) return *std::move(value);
+  ASSIGN_OR_RETURN(Value value, base_->get(key, ReadMode::blocking, CachePolicy::keep));
+  if (value && value->size() <= max_recorded_bytes)
+    base_values.push_back({std::string(key), value});
+  return value;
+}
+
+std::optional<Value> Snapshot::find_in_memory(std::string_view key) const {
+  if (auto value = cached_values_.find(key)) return value;
+  if (auto value = active_.find(key)) return value;
+  return frozen_.find(key);
 }
 
 std::uint64_t Snapshot::estimate_unshared_bytes(const Snapshot& later) const {

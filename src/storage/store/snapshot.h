@@ -41,6 +41,12 @@ struct ScanResult {
   KeyRange remaining_range;
 };
 
+// A value that a Snapshot has read from the engine.
+struct BaseValue {
+  std::string key;
+  Value value;
+};
+
 // A background job that reads a snapshot may outlive the Store, so they share these.
 struct Caches {
   Caches(std::uint64_t scan_cache_bytes, const Options& options)
@@ -61,6 +67,9 @@ class Snapshot {
   const AppliedPosition& get_position() const { return position_; }
 
   Result<Value> get(std::string_view key, ReadMode mode = ReadMode::blocking) const;
+  // Like a blocking get. Appends a small value that no cache held to `base_values`, for
+  // Store::cache_base_values.
+  Result<Value> get_and_record(std::string_view key, std::vector<BaseValue>& base_values) const;
   // With CachePolicy::keep, a repeated ascending scan leaves its range in the scan cache.
   Status visit_range(const KeyRange& range, Direction direction, const Visitor& visitor,
                      ReadMode mode = ReadMode::blocking,
@@ -79,6 +88,7 @@ class Snapshot {
  private:
   friend class Store;
 
+  std::optional<Value> find_in_memory(std::string_view key) const;
   Status visit_inline(const KeyRange& range, Direction direction, const Visitor& visitor,
                       ReadMode mode, CachePolicy policy) const;
   Status visit_merged(const KeyRange& range, Direction direction, const Visitor& visitor,

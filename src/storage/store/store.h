@@ -175,6 +175,9 @@ class Store {
   Task<Result<Value>> get(Snapshot snapshot, std::string key);
   Task<Result<ScanResult>> scan(Snapshot snapshot, ScanRequest request);
   Task<Result<std::uint64_t>> compute_digest(Snapshot snapshot, KeyRange range);
+  // Adds those of `values` that are still current to the value cache. They are results of
+  // snapshot.get_and_record. A full cache takes only a few, so that a scan evicts little.
+  Task<> cache_base_values(Snapshot snapshot, std::vector<BaseValue> values);
   // Gives the value cache the memory that the memtables and the scan cache do not use. Call it
   // after a scan with CachePolicy::keep.
   void resize_value_cache();
@@ -317,6 +320,8 @@ class Store {
   // The last key that get_cached could not read without the disk, until a load begins. Its caller
   // pins it next, which would otherwise repeat the engine's lookup.
   std::string uncached_key_;
+  // Of the values that scans have offered to a full cache.
+  std::uint64_t full_admission_count_ = 0;
   ProbePolicy probe_policy_{options_.max_probe_failure_share};
   PendingReads pending_reads_;
   ReadBatcher read_batcher_{runtime_};

@@ -228,6 +228,19 @@ Task<Result<Value>> Store::get(Snapshot snapshot, std::string key) {
   co_return value;
 }
 
+Task<> Store::cache_base_values(Snapshot snapshot, std::vector<BaseValue> values) {
+  constexpr std::size_t full_admission_period = 16;
+  for (BaseValue& remaining : values) {
+    co_await yield_if_needed(runtime_);
+    // Until the base changes, the memtables hold every write since the snapshot.
+    if (!snapshot.has_same_base(state_)) co_return;
+    const BaseValue entry = std::move(remaining);
+    if (cache_.is_full() && ++full_admission_count_ % full_admission_period != 0) continue;
+    if (!cache_.contains(entry.key) && !find_in_memtables(entry.key))
+      cache_.put(entry.key, entry.value);
+  }
+}
+
 Task<Result<ScanResult>> Store::scan(Snapshot snapshot, ScanRequest request) {
   const bool may_run_inline = !request.avoids_loop_thread;
   ScanCollector collector(std::move(request));

@@ -55,6 +55,34 @@ TEST(StoreTest, AFullCacheKeepsTheBlocksOfWriteBacks) {
   }
 }
 
+TEST(StoreTest, CachesOnlyTheBaseValuesThatAreStillCurrent) {
+  for (const bool is_written_back : {false, true}) {
+    World world(1);
+    SimulatedRuntime runtime(world, "host");
+    auto store = open_memory_store(runtime, "/data");
+    const std::vector<std::string> keys{"kept", "removed", "replaced"};
+    for (const std::string& key : keys) put_value(*store, key, "old");
+    ASSERT_TRUE(runtime.run_task(store->flush()).ok());
+    store.reset();
+    store = open_memory_store(runtime, "/data");
+
+    const Snapshot snapshot = store->get_snapshot();
+    std::vector<BaseValue> values;
+    for (const std::string& key : keys) ASSERT_EQ(**snapshot.get_and_record(key, values), "old");
+    ASSERT_EQ(values.size(), keys.size());
+    put_value(*store, "replaced", "new");
+    WriteBatch removal;
+    removal.remove_range({"removed", "removee"});
+    store->apply(std::move(removal), {store->get_applied_index() + 1, 1});
+    if (is_written_back) ASSERT_TRUE(runtime.run_task(store->flush()).ok());
+
+    runtime.run_task(store->cache_base_values(snapshot, std::move(values)));
+    EXPECT_EQ(store->has_cache_entry("kept"), !is_written_back);
+    EXPECT_EQ(*runtime.run_task(store->get("removed")), nullptr);
+    EXPECT_EQ(**runtime.run_task(store->get("replaced")), "new");
+  }
+}
+
 TEST(StoreTest, RemovalOfACheckpointPacesOnlyItsReplacedFiles) {
   World world(1);
   SimulatedRuntime runtime(world, "host");
