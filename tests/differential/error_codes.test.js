@@ -62,6 +62,11 @@ const commands = [
   ...['0x1', '0X1P4', '-0x1.8p1', '+0x', '+0x-1', '+0xinf'].map(($toDouble) =>
     makeProjection({ $toDouble }),
   ),
+  ...['\u00a02024-06-15\0', ' 2024-06-15\u00a0 ', '\0'].map(($toDate) =>
+    makeProjection({ $toDate }),
+  ),
+  makeAggregate({ $unset: 'a\0' }),
+  makeAggregate({ $collStats: { count: { other: 1 } } }),
   ...['$maxDistance', '$minDistance', '$eq'].flatMap((name) =>
     ['far', -1].map((limit) => makeNearFind({ [name]: limit })),
   ),

@@ -118,7 +118,7 @@ class Shapes {
       () => ({
         $geoWithin: { $center: [this.generatePosition(), this.degrees * this.drawFraction()] },
       }),
-      () => ({ $geoWithin: { $polygon: this.random.repeat(3, 3, this.generatePosition) } }),
+      () => ({ $geoWithin: { $polygon: this.random.repeat(3, 6, this.generatePosition) } }),
     );
 }
 
@@ -273,35 +273,46 @@ test('only MongoDB omits the points of a 2d index beyond the 180th meridian', as
   assert.deepEqual(results, [['22 km', '100 km'], ['100 km']]);
 });
 
-test('a polygon can have several longitudes of a pole', async () => {
+test('lines and polygons can have a vertex at a pole', async () => {
   const collections = getCollections('poles');
-  const shapes = new Shapes(3);
-  const documents = Array.from({ length: 200 }, (_, _id) => ({
+  const shapes = Object.assign(new Shapes(0), { center: [20, 10], degrees: 180 });
+  const documents = Array.from({ length: 400 }, (_, _id) => ({
     _id,
-    place: shapes.generatePosition(),
+    place:
+      _id % 4 === 0
+        ? { type: 'LineString', coordinates: shapes.generateLine().slice(0, 2) }
+        : shapes.generatePosition(),
   }));
   for (const collection of collections) {
     await collection.insertMany(documents);
     await collection.createIndex({ place: '2dsphere' });
   }
-  for (const width of [10, 40, 120]) {
-    const corners = [
-      [-5, 80],
-      [width, 80],
-      [width, 90],
-      [-5, 90],
-    ];
-    for (let first = 0; first < corners.length; first++) {
-      const ring = [...corners.slice(first), ...corners.slice(0, first + 1)];
-      const filter = {
-        place: { $geoWithin: { $geometry: { type: 'Polygon', coordinates: [ring] } } },
-      };
-      const ids = await compareResults(collections, filter, (collection) =>
-        collection.distinct('_id', filter),
-      );
-      assert.ok(ids.length > 0);
+  const regions = [];
+  for (const east of [10, 35, 120]) {
+    for (const sign of [1, -1]) {
+      const [left, right] = [-5, east].map((x) => ({ base: [x, 40 * sign], pole: [x, 90 * sign] }));
+      regions.push({
+        $geoIntersects: { $geometry: { type: 'LineString', coordinates: [left.base, right.pole] } },
+      });
+      for (const corners of [
+        [left.base, right.base, left.pole],
+        [left.base, right.base, right.pole, left.pole],
+        [left.pole, left.base, right.base, right.pole],
+        [left.pole, [-5, 0], [0, -90 * sign], [east, 0]],
+      ]) {
+        const $geometry = { type: 'Polygon', coordinates: [[...corners, corners[0]]] };
+        regions.push({ $geoWithin: { $geometry } }, { $geoIntersects: { $geometry } });
+      }
     }
   }
+  let matchCount = 0;
+  for (const place of regions) {
+    const ids = await compareResults(collections, place, (collection) =>
+      collection.distinct('_id', { place }),
+    );
+    matchCount += ids.length;
+  }
+  assert.ok(matchCount > regions.length);
 });
 
 test('legacy points, writes and malformed input are treated alike', async () => {

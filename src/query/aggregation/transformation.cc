@@ -25,6 +25,8 @@ Result<Transformation> parse_unset(ValueView paths, const QueryContext& context)
   document::Builder exclusion;
   for (const auto& [index, path] : list) {
     if (!path.is_string()) return make_error(ErrorCode{31120}, "$unset requires only strings");
+    if (path.as_string().find('\0') != std::string_view::npos)
+      return make_error(ErrorCode{9527900}, "a field of $unset may not contain a null byte");
     RETURN_IF_ERROR(validate_field_path(path.as_string()));
     exclusion.append_boolean(path.as_string(), false);
   }

@@ -140,8 +140,16 @@ absl::CivilDay get_week_date(std::int64_t year, std::int64_t week, std::int64_t 
 }
 
 std::optional<StatedTime> parse_iso_time(std::string_view text) {
-  const absl::string_view stripped = absl::StripAsciiWhitespace({text.data(), text.size()});
-  return IsoDateParser({stripped.data(), stripped.size()}).parse();
+  // ASCII white space, the null character and the no-break space.
+  using std::string_view_literals::operator""sv;
+  constexpr std::array paddings{" "sv, "\t"sv, "\n"sv, "\v"sv, "\f"sv, "\r"sv, "\0"sv, "\u00a0"sv};
+  for (std::size_t old_size = 0; std::exchange(old_size, text.size()) != text.size();) {
+    for (const std::string_view padding : paddings) {
+      if (text.starts_with(padding)) text.remove_prefix(padding.size());
+      if (text.ends_with(padding)) text.remove_suffix(padding.size());
+    }
+  }
+  return IsoDateParser(text).parse();
 }
 
 }  // namespace waybill::query

@@ -1,10 +1,6 @@
 #include "query/geo/region.h"
 
 #include <algorithm>
-#include <boost/geometry/algorithms/covered_by.hpp>
-#include <boost/geometry/geometries/point_xy.hpp>
-#include <boost/geometry/geometries/ring.hpp>
-#include <boost/geometry/strategies/relate/cartesian.hpp>
 #include <cmath>
 
 #include "document/json.h"
@@ -27,11 +23,21 @@ bool contains_point(const Box& box, Point point) {
          point.y <= box.max.y;
 }
 
+// The boundary is inside. If edges cross, so is each point whose ray crosses an odd number of them.
 bool is_in_planar_polygon(Point point, std::span<const Point> corners) {
-  using PlanarPoint = boost::geometry::model::d2::point_xy<double>;
-  boost::geometry::model::ring<PlanarPoint, /*ClockWise=*/true, /*Closed=*/false> ring;
-  for (const Point corner : corners) ring.emplace_back(corner.x, corner.y);
-  return boost::geometry::covered_by(PlanarPoint(point.x, point.y), ring);
+  bool is_inside = false;
+  Point start = corners.back();
+  for (const Point end : corners) {
+    const double side =
+        (end.x - start.x) * (point.y - start.y) - (end.y - start.y) * (point.x - start.x);
+    const Box box{{std::min(start.x, end.x), std::min(start.y, end.y)},
+                  {std::max(start.x, end.x), std::max(start.y, end.y)}};
+    if (side == 0 && contains_point(box, point)) return true;
+    if ((start.y > point.y) != (end.y > point.y) && (side > 0) == (end.y > start.y))
+      is_inside = !is_inside;
+    start = end;
+  }
+  return is_inside;
 }
 
 }  // namespace

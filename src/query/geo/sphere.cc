@@ -74,10 +74,15 @@ std::span<const Point> get_outline(const Point& point) { return {&point, 1}; }
 std::span<const Point> get_outline(const std::vector<Point>& vertices) { return vertices; }
 std::span<const Point> get_outline(const Polygon& polygon) { return polygon.exterior; }
 
-// Turns the sphere so that the middle of some vertices has the longitude and the latitude 0.
+bool has_pole(std::span<const Point> vertices) {
+  return std::ranges::any_of(vertices, [](Point vertex) { return std::abs(vertex.y) == 90; });
+}
+
+// Turns the sphere so that the middle of some vertices has the longitude and the latitude 0. A
+// vertex at a pole comes to the equator, which the first step alone does not ensure.
 class Rotation {
  public:
-  explicit Rotation(std::span<const Point> vertices) {
+  explicit Rotation(std::span<const Point> vertices) : swaps_axes_(has_pole(vertices)) {
     Vector sum{};
     for (const Point vertex : vertices) {
       const Vector vector = make_vector(vertex);
@@ -90,8 +95,9 @@ class Rotation {
     const Vector vector = make_vector({point.x - middle_.x, point.y});
     const double sine = std::sin(middle_.y * radians_per_degree);
     const double cosine = std::cos(middle_.y * radians_per_degree);
-    return make_point(
-        {vector.x * cosine + vector.z * sine, vector.y, vector.z * cosine - vector.x * sine});
+    const Vector centered{vector.x * cosine + vector.z * sine, vector.y,
+                          vector.z * cosine - vector.x * sine};
+    return make_point(swaps_axes_ ? Vector{centered.x, centered.z, -centered.y} : centered);
   }
   template <std::derived_from<std::vector<Point>> Vertices>
   Vertices rotate(Vertices vertices) const {
@@ -123,11 +129,14 @@ class Rotation {
   }
 
   Point middle_;
+  bool swaps_axes_;
 };
 
-// Boost gives wrong answers for shapes that surround or pass a pole, which have such longitudes.
+// Boost gives wrong answers for shapes that surround or pass a pole, which have such longitudes,
+// and for those with a vertex at a pole, which has every longitude.
 bool is_wide(std::span<const Point> vertices) {
   constexpr double max_longitude_difference = 45;
+  if (vertices.size() > 1 && has_pole(vertices)) return true;
   return std::ranges::any_of(vertices, [&](Point vertex) {
     return std::abs(std::remainder(vertex.x - vertices.front().x, 360)) > max_longitude_difference;
   });

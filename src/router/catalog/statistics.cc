@@ -97,7 +97,8 @@ Task<Result<Documents>> run_collection_statistics_stage(Context& context, Docume
   const ValueView latency_options = arguments.get_typed_value("latencyStats", BsonType::document);
   if (!arguments.get_value("queryExecStats").is_nullish())
     co_return make_unsupported_error("option '$collStats.queryExecStats'");
-  CO_RETURN_IF_ERROR(Arguments("$collStats.count", count_options.as_document()).finish());
+  if (!count_options.as_document().empty())
+    co_return make_error(ErrorCode{31170}, "$collStats.count must be an empty object");
   Arguments latency_arguments("$collStats.latencyStats", latency_options.as_document());
   latency_arguments.refuse_booleans({"histograms"});
   CO_RETURN_IF_ERROR(latency_arguments.finish());

@@ -325,17 +325,20 @@ Task<Status> run_database_statistics(Context& context) {
       index_count += count_indexes(collection.metadata());
     }
   }
+  const auto divide = [](std::int64_t bytes, std::int64_t divisor) {
+    return divisor == 0 ? 0 : static_cast<double>(bytes) / static_cast<double>(divisor);
+  };
   context.reply.append_string("db", database)
-      .append_integer("collections", catalog.collections_size() - view_count)
-      .append_integer("views", view_count)
-      .append_integer("objects", size.count)
-      .append_integer("avgObjSize", size.get_average_bytes())
-      .append_integer("dataSize", size.bytes / scale)
-      .append_integer("storageSize", size.bytes / scale)
-      .append_integer("indexes", index_count)
-      .append_integer("indexSize", size.sum_index_bytes() / scale)
-      .append_integer("totalSize", (size.bytes + size.sum_index_bytes()) / scale)
-      .append_integer("scaleFactor", scale);
+      .append_int64("collections", catalog.collections_size() - view_count)
+      .append_int64("views", view_count)
+      .append_int64("objects", size.count)
+      .append_double("avgObjSize", divide(size.bytes, size.count))
+      .append_double("dataSize", divide(size.bytes, scale))
+      .append_double("storageSize", divide(size.bytes, scale))
+      .append_int64("indexes", index_count)
+      .append_double("indexSize", divide(size.sum_index_bytes(), scale))
+      .append_double("totalSize", divide(size.bytes + size.sum_index_bytes(), scale))
+      .append_int64("scaleFactor", scale);
   co_return {};
 }
 

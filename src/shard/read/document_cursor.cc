@@ -44,7 +44,12 @@ Result<DocumentCursor> DocumentCursor::open(const Collection& collection,
   cursor.matcher_ = std::move(matcher);
   // Planning this much takes about as long as an ordinary batch.
   constexpr std::size_t filter_bytes_per_batch = 512 * kibibyte;
-  cursor.batch_scale_ += plan_request.filter.bytes().size() / filter_bytes_per_batch;
+  // The first steps are shorter, so that planning takes a small part of a moderate filter's batch.
+  constexpr std::size_t short_step_count = 4;
+  const std::size_t filter_bytes = plan_request.filter.bytes().size();
+  cursor.batch_scale_ +=
+      std::max(filter_bytes / filter_bytes_per_batch,
+               std::min(short_step_count, filter_bytes / work_sizes::piece_bytes));
   plan_request.compiled_filter = cursor.matcher_.find_root();
   ASSIGN_OR_RETURN(std::vector<ScanPlan> plans,
                    collection.schema->indexes.list_plans(plan_request));
