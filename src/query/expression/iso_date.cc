@@ -4,6 +4,8 @@
 #include <absl/time/civil_time.h>
 
 #include <algorithm>
+#include <array>
+#include <utility>
 
 namespace waybill::query {
 namespace {
