@@ -92,6 +92,10 @@ After `accept-loss` the documents are already stored, so no refusal can keep bot
   The second missed a range that had arrived but whose entry was not applied yet: 1 of 4,000 seeds.
 - `verifyGlobalIndex` took the router's limit for a wait in the shard's queue, a few milliseconds in some seeds, as the deadline of a whole batch, and never finished: 2 of 4,000 seeds.
 - A tester (a model) found that a rebuild accepted duplicates without a trace. They are now logged and alerted.
+- The same tester found that a transaction ran one batch on its shards concurrently, so a statement could miss that an earlier one had released a unique key. The router may not know the index, so the shards refuse
+  such a round, and the router then sends the statements in order.
+- It also found that a session saw a value on a follower after a look-up had found it gone. The entries' time now advances the session. Making the look-up's own read wait for that time was rejected: its
+  answer is right without it, and it would fail while the documents' primary is down.
 - The Node.js driver's `createIndex` drops unknown options, so it creates a local index. The manual gives the command.
 
 ## Cost

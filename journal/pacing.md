@@ -128,3 +128,23 @@ Six routers at 30 µs are saturated at this rate. Only ticks of 1 ms met the tar
 
 With the routers' pacing forced, since 200 routers with 375 requests/s each are not paced, one shard served 75,000 operations/s with a read p99 of 8.7 ms and a write p99 of 14.1, and one key 150,000 reads/s with 7.7 ms. Both had the default periods.
 So the [earlier misses](io_threads.md#results) were due to the pings. Twice the commit interval saved 1.7 µs of 34.5, and raised the read p99 to 10.9 ms.
+
+## Data beyond the cache
+
+The first run of the shard slice with TLS and data of four times the memory took 133 µs per operation: primaries' loops 42.9, I/O threads 26.9, followers 19.9 and other threads 43.3. At the design rate no I/O thread should run, and cached followers take 8.
+By reading, there were two causes.
+
+| Cause | Change |
+|---|---|
+| A mean disk wait above 1.5 ms ended a member's ticks, and those of its I/O threads. Every request then woke the loop, which became busy. | A tick is at least a third of the period. A read on a slow disk waits up to 1 ms longer. |
+| A read started its quorum exchange after the disk wait, so each batch of misses had an exchange of its own. | It shares the exchange of the tick in which it arrived. Every applied state is committed, so one that is read after the confirmation was current at some time during the request too. |
+
+One shard served 12,500 operations/s to 11 routers on a busy host, with TLS and about 5,000 disk waits a second. Each row is one run of 9 s. The CPU times varied by more than any difference, so only the counts mean something.
+
+| Context switches per second | The primary's loop | Both followers' loops | Mean disk wait, ms |
+|---|---|---|---|
+| Before | 3,275 | 2,108 | 7.6 |
+| With the shortest tick | 2,920 | 1,997 | 2.0 |
+| With both changes | 2,272 | 1,432 | 1.7 |
+
+Ending the I/O threads by an estimate of the loop's load without them, the loop's time plus half of theirs, was not built. The measured factor is between 0.3 and 0.8, so connections would move back and forth near the limit.

@@ -120,3 +120,24 @@ had to hand over to the general path would be sent twice just when the shard is 
 
 The package's PGO, LTO and BOLT gain 11% on routers. `make build` would have to compile everything twice and run a cluster, or keep a profile or an ordering file in the repository, which every
 change of a hot function outdates. A comparison with an earlier release, built the same way, would not change either.
+
+## A last search
+
+Profiles of both slices and of the dense shape, on a busy host, had no instruction of ours above 0.3 µs per operation. A paced router with TLS spent 26 µs in the kernel, 14 in its own code and 5.5 in TLS.
+
+| Guess | Result |
+|---|---|
+| Acknowledgements without data are many of the segments | 0.18 per request from a router to a shard, and 0.03 the other way. Half are a timer's, by estimate, so `TCP_QUICKACK` would save about 0.3 µs. Not built. |
+| Huge pages for a router's heap, again | Paired in both orders, eight periods: 1 to 4% less, for 15 MB more. Not kept. |
+| A member with TLS should encrypt a document from the cache, instead of from a connection's output buffer | Copies take 0.5 µs more than without TLS. Not built. |
+| A primary's timers wake it needlessly | Only while it is not paced: at 500 reads/s, 0.9 calls of `timerfd_settime` and 0.3 empty turns per read, as in release 0.2.0 |
+
+Allocations are the requests that jemalloc reports at the exit of each process (`MALLOC_CONF=stats_print:true`), less those of a run without load. They include all threads of two routers and three members, over 12 s.
+
+| | Routers | Members | Goal |
+|---|---|---|---|
+| A read, at 12,500/s | 0.05 | 0.6 | 8 |
+| An update, at 2,500/s | 1.1 | 27.8 | 40 |
+
+Through the Node driver, projections cost 8 to 17% more than in release 0.2.0, in both orders of the binaries, which **misses** the goal that no request becomes slower. No node is paced there. The difference is on the members, half of it in the
+kernel, and is spread over the functions that serve any read and its heartbeat. Lists of keys cost 0 to 5% more.

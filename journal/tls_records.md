@@ -66,3 +66,27 @@ functions directly would avoid the last two. That was not built, since it would 
 
 One binary ran the router slice with TLS and logins on a quiet 32-core guest, twice for 5 s with each kind of records. Routers took **54.5 and 53.4 µs** per operation with `TlsRecords`, and
 71.8 and 71.4 with OpenSSL's records. That is a quarter of a router's time, so the layer stays.
+
+## One cipher context per thread
+
+A connection had two contexts of about a kilobyte, each behind two pointers, and 62 requests a second leave them cold. It now keeps only its keys, and each record expands its key into the thread's
+context. Two routers before 60 shards shared one CPU of a busy host, at 3,750 operations/s each.
+
+| µs per operation | A context per connection | One per thread, with a prefetch of the keys |
+|---|---|---|
+| TLS functions in one profile of 5 s | 7.1 | 5.5 |
+| The router, in five periods of 5 s | 32.5, 35.8, 34.9, 34.3, 34.4 | 32.0, 35.6, 34.0, 33.4, 33.2 |
+
+So it gains about 0.8 µs, or 2%. I had expected 3. The key schedule and the table of GHASH take 0.7, and OpenSSL 3.0 looks up the key's length by name at each initialization. Such look-ups are now 1.4 µs. Calling the provider's
+functions would save two thirds of that, and was again not built. Members and saturated routers were not compared.
+
+## A client that closes only its own direction
+
+A `close_notify` arrives in the same read as the command before it, so the connection closed before that command ran. Without TLS the same happened one turn later: of two pipelined inserts, the second was lost. Both
+are the rule that a disconnection stops a command, and no server can tell the two kinds of close apart without writing.
+
+| Option | Outcome |
+|---|---|
+| Report the end of TLS input one turn later | Not built. TLS would lose as many commands as plain TCP. |
+| Finish every command that precedes the end of the input | Not built. A client that has given up would leave its `updateMany` running, and an overloaded router would serve nobody. |
+| **A command survives the end of the input until it is 100 ms old**, unless the router is saturated | A client that gives up has waited longer. All of 54 sequences of pings and writes were answered or applied, with TLS 1.3, TLS 1.2 and neither. |

@@ -3,6 +3,8 @@
 #include "backup/backup_files.h"
 #include "backup/cluster_snapshot.h"
 #include "config/commands/index_plans.h"
+#include "config/commands/rename_plans.h"
+#include "messages/global_index.h"
 #include "runtime/executor.h"
 #include "shard/ownership/schema.h"
 
@@ -107,6 +109,7 @@ class BackupJob {
     int index = 0;
     for (const auto& [name, collection] : snapshot_.get_catalog().collections) {
       const std::optional<std::string> name_in_cut = snapshot_.find_name_in_cut(collection);
+      if (!is_resumed) describe_unfinished_drop(collection, name_in_cut);
       if (!name_in_cut) continue;
       if (!is_resumed) describe_collection(collection, *name_in_cut);
       CO_RETURN_IF_ERROR(
@@ -136,6 +139,17 @@ class BackupJob {
     for (const auto& [id, shard] : catalog.shards) *manifest_.add_shards() = shard;
     for (const auto& [name, database] : catalog.databases) manifest_.add_database_names(name);
     for (const auto& [name, user] : catalog.users) *manifest_.add_users() = user;
+  }
+
+  void describe_unfinished_drop(const config::Collection& collection,
+                                const std::optional<std::string>& name_in_cut) {
+    const config::CollectionRecord& record = collection.record;
+    if (!collection.is_visible() || messages::is_entry_collection(collection.get_name())) return;
+    const bool replaces_target =
+        name_in_cut != collection.get_name() && config::find_replaced_collection(record) != nullptr;
+    if (name_in_cut && !replaces_target) return;
+    (*manifest_.mutable_unfinished_drops())[record.metadata().incarnation()] =
+        name_in_cut.value_or(collection.get_name());
   }
 
   void describe_collection(const config::Collection& collection, const std::string& name) {

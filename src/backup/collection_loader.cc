@@ -1,5 +1,8 @@
 #include "backup/collection_loader.h"
 
+#include <algorithm>
+#include <deque>
+
 #include "base/cluster_version.h"
 #include "messages/config_methods.h"
 #include "messages/restore.h"
@@ -11,6 +14,9 @@ namespace waybill::backup {
 namespace {
 
 constexpr std::size_t max_statements_per_request = 1000;
+// A batch has about a mebibyte, and mostly waits for its compression and its commit. Further ones
+// of the same file fill that time, unless there are enough other files.
+constexpr std::size_t max_window_size = 4;
 
 Result<std::vector<messages::Statement>> make_statements(const document::ShardKeyPattern& pattern,
                                                          std::vector<std::string> documents) {
@@ -26,6 +32,61 @@ Result<std::vector<messages::Statement>> make_statements(const document::ShardKe
 }
 
 }  // namespace
+
+// Inserts the batches of one file, several at once.
+class CollectionLoader::FileLoad {
+ public:
+  // `loaded_batch_count` counts the leading batches that are inserted. They are skipped.
+  FileLoad(CollectionLoader& loader, Load load, std::size_t window_size,
+           std::uint64_t& loaded_batch_count)
+      : loader_(loader),
+        load_(load),
+        window_size_(window_size),
+        loaded_batch_count_(loaded_batch_count),
+        session_prefix_(fmt::format("restore-{:x}-{:x}", loader.cluster_.runtime.generate_random(),
+                                    loader.cluster_.runtime.generate_random())),
+        batch_finished_(loader.cluster_.runtime),
+        inserts_(loader.cluster_.runtime) {}
+
+  Task<Status> add_batch(std::vector<std::string> documents) {
+    CO_RETURN_IF_ERROR(load_.guard.count_expired(documents));
+    if (++read_batch_count_ <= loaded_batch_count_) co_return Status();
+    // The previous batch of this session has left the window.
+    Session session{fmt::format("{}-{}", session_prefix_, read_batch_count_ % window_size_),
+                    load_.is_resumed, static_cast<std::int64_t>(read_batch_count_)};
+    inserts_.spawn_inline(
+        insert_batch(std::move(session), std::move(documents), is_inserted_.emplace_back(false)));
+    co_return co_await wait_until_below(window_size_);
+  }
+
+  // Suspends until the window has fewer than `batch_count` batches, or one has failed.
+  Task<Status> wait_until_below(std::size_t batch_count) {
+    while (failure_.ok() && is_inserted_.size() >= batch_count) co_await batch_finished_.wait();
+    co_return failure_;
+  }
+
+ private:
+  Task<> insert_batch(Session session, std::vector<std::string> documents, bool& is_inserted) {
+    Status status = co_await loader_.insert_documents(std::move(session), std::move(documents));
+    is_inserted = status.ok();
+    if (failure_.ok()) failure_ = std::move(status);
+    for (; !is_inserted_.empty() && is_inserted_.front(); is_inserted_.pop_front())
+      ++loaded_batch_count_;
+    batch_finished_.notify_all();
+  }
+
+  CollectionLoader& loader_;
+  Load load_;
+  std::size_t window_size_;
+  std::uint64_t& loaded_batch_count_;
+  std::uint64_t read_batch_count_ = 0;
+  std::string session_prefix_;
+  // The window: one element for each started batch after the first loaded_batch_count_.
+  std::deque<bool> is_inserted_;
+  Status failure_;
+  Condition batch_finished_;
+  TaskGroup inserts_;
+};
 
 Task<Status> CollectionLoader::refresh_routing() {
   namespace methods = messages::config_methods;
@@ -66,37 +127,26 @@ Task<Status> CollectionLoader::load_files(const CollectionBackup& backup, Load l
   std::vector<Task<Status>> loads;
   auto& loaded_counts = *load.record.mutable_loaded_batch_counts();
   loaded_counts.Resize(backup.files_size(), 0);
+  const std::size_t window_size = std::clamp<std::size_t>(
+      max_parallel_task_count / std::max(backup.files_size(), 1), 1, max_window_size);
   // Neighbouring files hold one shard's ranges, so this order spreads the first loads over all.
   for (int first = 0; first < max_lane_count; ++first) {
     for (int index = first; index < backup.files_size(); index += max_lane_count)
-      loads.push_back(load_file(backup.files(index), load, loaded_counts[index]));
+      loads.push_back(load_file(backup.files(index), load, window_size, loaded_counts[index]));
   }
   return run_in_parallel(cluster_.runtime, std::move(loads));
 }
 
 Task<Status> CollectionLoader::load_file(const DocumentFile& file, Load load,
+                                         std::size_t window_size,
                                          std::uint64_t& loaded_batch_count) {
-  Runtime& runtime = cluster_.runtime;
-  Session session{
-      fmt::format("restore-{:x}-{:x}", runtime.generate_random(), runtime.generate_random()),
-      load.is_resumed};
-  const DocumentHandler handler = [&](std::vector<std::string> documents) {
-    return load_batch(session, std::move(documents), load.guard, loaded_batch_count);
-  };
   CHECK(file.size() == 0 || !file.batch_checksums().empty(), "{} has not been verified",
         file.name());
+  FileLoad file_load(*this, load, window_size, loaded_batch_count);
+  const DocumentHandler handler = std::bind_front(&FileLoad::add_batch, &file_load);
   CO_RETURN_IF_ERROR(
-      co_await read_document_file(runtime, load.directory, file, load.progress, &handler));
-  co_return Status();
-}
-
-Task<Status> CollectionLoader::load_batch(Session& session, std::vector<std::string> documents,
-                                          ExpiryGuard& guard, std::uint64_t& loaded_batch_count) {
-  CO_RETURN_IF_ERROR(guard.count_expired(documents));
-  if (std::cmp_less_equal(++session.transaction_number, loaded_batch_count)) co_return Status();
-  CO_RETURN_IF_ERROR(co_await insert_documents(session, std::move(documents)));
-  ++loaded_batch_count;
-  co_return Status();
+      co_await read_document_file(cluster_.runtime, load.directory, file, load.progress, &handler));
+  co_return co_await file_load.wait_until_below(1);
 }
 
 Task<Status> CollectionLoader::insert_documents(Session session,

@@ -51,13 +51,13 @@ class CollectionLoader {
   struct Session {
     std::string id;
     bool ignores_duplicates = false;
-    // Counts the batches that were read.
     std::int64_t transaction_number = 0;
   };
+  class FileLoad;
 
-  Task<Status> load_file(const DocumentFile& file, Load load, std::uint64_t& loaded_batch_count);
-  Task<Status> load_batch(Session& session, std::vector<std::string> documents, ExpiryGuard& guard,
-                          std::uint64_t& loaded_batch_count);
+  // `window_size` batches are inserted at once.
+  Task<Status> load_file(const DocumentFile& file, Load load, std::size_t window_size,
+                         std::uint64_t& loaded_batch_count);
   Task<Status> insert_documents(Session session, std::vector<std::string> documents);
   // Sends `statements` with restore_documents, and leaves those that need an ordinary write.
   // Returns true if some of them may have been inserted all the same.

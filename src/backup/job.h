@@ -35,6 +35,7 @@ struct ClusterAccess {
 
 // A file is scanned, compressed and synced in turn, so a shard is copied to several at once.
 inline constexpr int max_lane_count = 4;
+inline constexpr std::size_t max_parallel_task_count = 64;
 
 // How long one request is retried through elections and restarts.
 inline constexpr Duration request_timeout = 60s;
@@ -52,7 +53,7 @@ std::vector<rpc::Peer> list_peers(const replication::ReplicaSet& replica_set);
 
 // Runs `tasks`, up to `limit` at a time. At the first failure, cancels the others and returns it.
 Task<Status> run_in_parallel(Runtime& runtime, std::vector<Task<Status>> tasks,
-                             std::size_t limit = 64);
+                             std::size_t limit = max_parallel_task_count);
 
 // Writes a copy of `record` to `path`, in order with the other jobs of ThreadPool::bulk.
 Task<Status> save_record(Runtime& runtime, std::string path,

@@ -17,6 +17,7 @@
 #include "cli/commands.h"
 #include "cli/output_lock.h"
 #include "node/http_server.h"
+#include "runtime/real/thread_cache.h"
 
 namespace waybill::cli {
 namespace {
@@ -93,6 +94,8 @@ Result<HybridTime> parse_time(const std::string& text) {
 }
 
 Status run_roll_forward(const Arguments& arguments) {
+  // The threads allocate for every document, and would otherwise wait for the one arena's locks.
+  thread_cache_control.disable_cache = [] {};
   RealRuntime runtime({.log_level = LogLevel::off});
   FileSystem& file_system = runtime.get_file_system();
   backup::RollForwardOptions options = arguments.options;
@@ -118,6 +121,7 @@ Status run_roll_forward(const Arguments& arguments) {
   } else {
     ASSIGN_OR_RETURN(const HybridTime time, parse_time(arguments.time_text));
     options.end_time = HybridTime{to_underlying(time) - 1};
+    options.accepts_unfinished_drop = false;
   }
   if (options.output_directory.empty()) return {};
   ASSIGN_OR_RETURN(const backup::Manifest manifest,

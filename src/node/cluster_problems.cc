@@ -29,13 +29,14 @@ std::string describe_state(const MemberReport& report) {
                      waiting_for.empty() ? "" : ", waiting for " + waiting_for);
 }
 
-// For a set that cannot elect a primary until an absent member returns.
+// For a set that cannot elect a primary until an absent or undamaged member returns.
 std::string describe_way_out(Reports members) {
   std::vector<std::string> absent_names;
   std::vector<std::string> recovering_names;
   std::string running_name;
   std::string non_voting_name;
   std::size_t voter_count = 0;
+  std::size_t damaged_count = 0;
   for (const MemberReport& member : members) {
     if (member.is_non_voting) {
       if (member.status.ok()) non_voting_name = member.peer.name;
@@ -47,6 +48,7 @@ std::string describe_way_out(Reports members) {
       continue;
     }
     running_name = member.peer.name;
+    if (!member.status->damage().empty()) ++damaged_count;
     if (member.status->is_recovering()) recovering_names.push_back(member.peer.name);
   }
   if (voter_count != replication::expected_voter_count) return {};
@@ -55,6 +57,11 @@ std::string describe_way_out(Reports members) {
         "; start its voters, or if they are gone for good, run 'waybill cluster force-members {} "
         "--keep {}'",
         members.front().set_name, non_voting_name);
+  }
+  if (damaged_count > 0 && damaged_count + absent_names.size() == voter_count) {
+    return fmt::format(
+        "; no running voter is undamaged, so {}see 'Damage on every member' in operations.md",
+        absent_names.empty() ? "" : fmt::format("start {}, or ", fmt::join(absent_names, " and ")));
   }
   if (absent_names.size() == 2) {
     return fmt::format(

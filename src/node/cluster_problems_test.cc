@@ -57,6 +57,16 @@ TEST_F(ClusterProblemsTest, DamageIsCriticalEvenOnPrimary) {
   EXPECT_THAT(find(), ElementsAre(FieldsAre(true, HasSubstr("checksum mismatch"))));
 }
 
+TEST_F(ClusterProblemsTest, SetWithoutUndamagedVoterNamesItsProcedure) {
+  for (MemberReport& report : std::span(reports_).subspan(3, 3)) {
+    report.status->set_state("damaged");
+    report.status->set_damage("checksum mismatch");
+  }
+  EXPECT_THAT(find().front().message, HasSubstr("so see 'Damage on every member'"));
+  reports_[5].status = Error{ErrorCode::timeout, "no reply"};
+  EXPECT_THAT(find().front().message, HasSubstr("so start shard0-2, or see 'Damage on every"));
+}
+
 TEST_F(ClusterProblemsTest, SetWithOtherThanThreeVotersIsReported) {
   reports_[0].status->mutable_replica_set()->add_members();
   reports_[3].status->mutable_replica_set()->mutable_members(2)->set_is_learner(true);

@@ -39,7 +39,9 @@ void Pacer::set_fixed_period(Duration period) {
 }
 
 Duration Pacer::get_period() const {
-  return std::min(period_, has_clients_ ? max_period_ * 2 / 3 : max_period_ - disk_wait_);
+  if (has_clients_) return std::min(period_, max_period_ * 2 / 3);
+  // Without ticks, a member's cost doubles. That saturates its loop and lengthens the disk wait.
+  return std::min(period_, std::max(max_period_ / 3, max_period_ - disk_wait_));
 }
 
 void Pacer::record_client_request(ClientHistory& history, MonotonicTime now) {
@@ -91,10 +93,8 @@ void Pacer::evaluate_window(MonotonicTime now) {
     period_ = std::min(max_period_, has_clients_ ? router_period : member_period);
   }
   disk_wait_ = window_.disk_wait_count * 100 > request_count
-                   ? window_.disk_wait_sum / window_.disk_wait_count
+                   ? std::min(window_.disk_wait_sum / window_.disk_wait_count, max_period_)
                    : Duration();
-  // Ticks of less than half the period would cost more wake-ups than they save.
-  if (disk_wait_ > max_period_ - period_ / 2) disk_wait_ = max_period_;
   (suitable_windows_ <<= 1).set(0, is_suitable);
   // A cluster that is sized for paced loops is overloaded without them, so one outlier is ignored.
   is_paced_ = suitable_windows_.count() + 1 >= suitable_windows_.size();

@@ -88,7 +88,7 @@ TEST_F(PacerTest, AWaitForTheDiskShortensTheTicksButNotTheCommitInterval) {
   using Durations = std::pair<Duration, Duration>;
   EXPECT_EQ(run_windows(200, 1ms), Durations(2ms, 7ms));
   EXPECT_EQ(run_windows(200, 2ms), Durations(1ms, 7ms));
-  EXPECT_EQ(run_windows(200, 50ms), Durations(0ms, 10500us));
+  EXPECT_EQ(run_windows(200, 50ms), Durations(1ms, 10500us));
   EXPECT_EQ(run_windows(5, 50ms), Durations(2ms, 7ms));
 }
 

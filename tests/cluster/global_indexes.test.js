@@ -124,6 +124,11 @@ test('bad indexes and documents are refused', async () => {
   await assert.rejects(createGlobalIndex({ phones: 1 }, { unique: true }), { code: duplicateKey });
   await assert.rejects(createGlobalIndex({ a: 1 }, {}, 'unsharded'), /needs a sharded collection/);
   await assert.rejects(parcels.insertOne({ phones: 1, rank: [1] }), /only in its first field/);
+  const collMod = (await verifyIndex('code')).entryCollection.slice('config.'.length);
+  await assert.rejects(
+    client.db('config').command({ collMod, validator: { a: 1 } }),
+    /reserved collection/,
+  );
 });
 
 test('a stale router is right after a drop of the index, and after a rename', async () => {

@@ -304,6 +304,14 @@ const cases = {
     'a failure although the logs held the changes': [false, true].map((isTrimmed) => [
       { action: 'roll forward', keys: [], outcome: 'refused', output: 'has a gap', isTrimmed },
     ]),
+    'a refusal for a drop that ended before the backup': [25, 35].map((end) => [
+      { action: 'backup', keys: [], start: 10, end: 30 },
+      { action: 'drop', start: 20, end },
+      {
+        ...{ action: 'roll forward', keys: [], outcome: 'refused' },
+        output: 'the backup lacks test.churn, whose drop began before it',
+      },
+    ]),
     'a gap although the logs held the changes': [false, true].map((isTrimmed) => [
       { action: 'archive gap', keys: [], isTrimmed },
     ]),

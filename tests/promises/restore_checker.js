@@ -120,6 +120,23 @@ function* checkAgainstStreams(streams, { before, collections }) {
 }
 
 /**
+ * Returns true if `output` refuses a time within a drop, and a drop of that collection may have
+ * outlasted a backup.
+ * @param {HistoryIndex} index
+ * @param {string} output Of a failed roll-forward.
+ */
+function reportsUnfinishedDrop({ operations }, output) {
+  const [, name] = /the backup lacks \w+\.(\w+), whose drop began/.exec(output) ?? [];
+  const backups = operations.filter(({ command }) => command === 'backup');
+  return operations.some(
+    ({ action, collection, start, end, outcome }) =>
+      action === 'drop' &&
+      collection === name &&
+      backups.some((backup) => start < backup.end && (end > backup.end || outcome === 'unknown')),
+  );
+}
+
+/**
  * @param {HistoryIndex} index
  * @returns {Generator<Violation>}
  */
@@ -131,7 +148,8 @@ export function* checkPointInTimeRestores(index) {
   for (const operation of index.operations.filter(({ action }) => action === 'roll forward')) {
     const { cut, output = '' } = operation;
     if (!cut) {
-      if (!operation.isTrimmed) yield { message: `roll-forward: ${output}`, operation };
+      if (!operation.isTrimmed && !reportsUnfinishedDrop(index, output))
+        yield { message: `roll-forward: ${output}`, operation };
       continue;
     }
     for (const violation of [

@@ -3,7 +3,9 @@
 #include <fmt/chrono.h>
 
 #include <charconv>
+#include <cmath>
 #include <ranges>
+#include <utility>
 
 #include "backup/archive/frame_file.h"
 #include "base/bytes.h"
@@ -15,6 +17,10 @@ namespace {
 // A file ends at either limit. They are the unit in which old changes are deleted.
 constexpr std::uint64_t max_file_bytes = 256 * mebibyte;
 constexpr std::uint32_t max_file_seconds = 3600;
+
+// estimate_archive decodes this many stored bytes, and then one part in the divisor.
+constexpr std::uint64_t unsampled_bytes = 4 * mebibyte;
+constexpr std::uint64_t sampling_divisor = 16;
 
 struct ArchiveFile {
   // Of the frames that end this long after the file's start, a writer accepts only the first.
@@ -54,6 +60,31 @@ Status check_same_history(const ArchiveFrame& frame, HybridTime last_entry_time,
         format_time(HybridTime{recovery.previous_time()}));
   }
   return {};
+}
+
+// Returns the later of `time` and the last complete_time in `file`.
+Result<HybridTime> find_file_end(FileSystem& file_system, const ArchiveFile& file,
+                                 HybridTime time) {
+  const auto observe_frame = [&](const StoredFrame& stored) -> Status {
+    ASSIGN_OR_RETURN(const ArchiveFrame frame, stored.decode());
+    time = std::max(time, HybridTime{frame.complete_time()});
+    return {};
+  };
+  bool is_first = true;
+  std::optional<StoredFrame> last_frame;
+  const Status status =
+      visit_stored_frames(file_system, file.path, [&](StoredFrame stored) -> Result<bool> {
+        if (std::exchange(is_first, false)) {
+          RETURN_IF_ERROR(observe_frame(stored));
+        } else {
+          last_frame = std::move(stored);
+        }
+        return !file.has_only_first_frame_after(time);
+      });
+  // A later frame shows where a damaged file ends. read_archive reports the damage.
+  if (!status.ok() && status.error().code != ErrorCode::corruption) return status.error();
+  if (last_frame) RETURN_IF_ERROR(observe_frame(*last_frame));
+  return time;
 }
 
 }  // namespace
@@ -116,18 +147,13 @@ ArchiveEnd find_archive_end(FileSystem& file_system, const std::string& set_dire
   if (!files.ok()) return {.status = files.error()};
   ArchiveEnd end;
   for (const ArchiveFile& file : *files | std::views::reverse) {
-    HybridTime time = end.time;
-    Status status = visit_frames(file_system, file.path, [&](const ArchiveFrame& frame) {
-      time = std::max(time, HybridTime{frame.complete_time()});
-      return !file.has_only_first_frame_after(time);
-    });
-    // A later frame shows where a damaged file ends. read_archive reports the damage.
-    if (!status.ok() && status.error().code == ErrorCode::corruption) status = {};
-    if (status.ok() && requires_durability && time > end.time) {
+    const Result<HybridTime> time = find_file_end(file_system, file, end.time);
+    Status status = time.ok() ? Status() : time.error();
+    if (status.ok() && requires_durability && *time > end.time) {
       const auto opened = file_system.open_file(file.path, OpenMode::read_only);
       status = opened.ok() ? (*opened)->sync() : opened.error();
     }
-    if (status.ok()) end.time = time;
+    if (status.ok()) end.time = *time;
     if (end.status.ok()) end.status = std::move(status);
   }
   return end;
@@ -167,6 +193,41 @@ Status visit_archive(FileSystem& file_system, const std::string& set_directory,
     if (!status.ok() && status.error().code != ErrorCode::corruption) return status;
   }
   return {};
+}
+
+Result<std::uint64_t> estimate_archive(
+    FileSystem& file_system, const std::string& set_directory, HybridTime after_time,
+    HybridTime end_time, absl::FunctionRef<std::uint64_t(const messages::Change& change)> measure) {
+  ASSIGN_OR_RETURN(const std::vector<ArchiveFile> files, list_files(file_system, set_directory));
+  std::uint64_t stored_bytes = 0;
+  std::uint64_t decoded_bytes = 0;
+  double sum = 0;
+  // Of the last decoded frame.
+  double sum_per_stored_byte = 0;
+  const auto add_frame = [&](const ArchiveFile& file, const StoredFrame& stored) -> Result<bool> {
+    bool is_continued = !file.has_only_first_frame_after(after_time);
+    stored_bytes += stored.body.size();
+    if (stored.offset == 0 || decoded_bytes <= unsampled_bytes + stored_bytes / sampling_divisor) {
+      ASSIGN_OR_RETURN(const ArchiveFrame frame, stored.decode());
+      std::uint64_t frame_sum = 0;
+      for (const messages::Change& change : frame.changes()) {
+        const HybridTime time{change.time()};
+        if (time > after_time && time <= end_time) frame_sum += measure(change);
+      }
+      decoded_bytes += stored.body.size();
+      sum_per_stored_byte = double(frame_sum) / double(stored.body.size());
+      is_continued = is_continued && HybridTime{frame.complete_time()} < end_time;
+    }
+    sum += sum_per_stored_byte * double(stored.body.size());
+    return is_continued;
+  };
+  for (const ArchiveFile& file : files) {
+    if (file.start_time >= end_time) break;
+    // read_archive reports a failure, unless another file has those changes.
+    std::ignore = visit_stored_frames(
+        file_system, file.path, [&](const StoredFrame& stored) { return add_frame(file, stored); });
+  }
+  return std::uint64_t(std::llround(sum));
 }
 
 Status read_archive(FileSystem& file_system, const std::string& set_directory,

@@ -71,6 +71,12 @@ Result<std::size_t> remove_files_before(FileSystem& file_system, const std::stri
 Status visit_archive(FileSystem& file_system, const std::string& set_directory,
                      absl::FunctionRef<void(const ArchiveFrame& frame)> visitor);
 
+// Returns about the sum of `measure` over the changes that read_archive would visit, from a sample
+// of the frames. A change in several files counts several times.
+Result<std::uint64_t> estimate_archive(
+    FileSystem& file_system, const std::string& set_directory, HybridTime after_time,
+    HybridTime end_time, absl::FunctionRef<std::uint64_t(const messages::Change& change)> measure);
+
 // Visits each change after `after_time` and up to `end_time` once, in order. Fails with
 // `corruption` if the intact frames do not cover that interval, and names the unreadable files.
 // Also fails if the set has given up a visited change, or the entry of `last_entry_time`, on which

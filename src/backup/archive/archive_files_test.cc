@@ -3,7 +3,9 @@
 #include <gtest/gtest.h>
 
 #include <cstdlib>
+#include <random>
 
+#include "base/bytes.h"
 #include "runtime/real/posix_file_system.h"
 
 namespace waybill::backup {
@@ -66,6 +68,41 @@ TEST_F(ArchivePruningTest, KeepsTheEndOfAStoppedArchive) {
   append_frames({0, 100, 200});
   EXPECT_EQ(prune_files(5000), 1);
   EXPECT_EQ(find_archive_end(file_system_, directory_).time, make_time(200));
+}
+
+TEST_F(ArchivePruningTest, FindsTheEndInTheLastFrameOfAFile) {
+  append_frames({0, 10, 20, 30});
+  EXPECT_EQ(find_archive_end(file_system_, directory_).time, make_time(30));
+}
+
+TEST_F(ArchivePruningTest, EstimatesAnIntervalFromASampleOfItsFrames) {
+  constexpr int frame_count = 400;
+  std::mt19937_64 random(1);
+  ArchiveWriter writer(file_system_, directory_, /*nonce=*/0);
+  for (int minutes = 0; minutes < frame_count; ++minutes) {
+    ArchiveFrame frame;
+    frame.set_after_time(to_underlying(make_time(minutes)));
+    frame.set_complete_time(to_underlying(make_time(minutes + 1)));
+    messages::Change& change = *frame.add_changes();
+    change.set_time(frame.complete_time());
+    while (change.document().size() < 64 * kibibyte)
+      append_little_endian(*change.mutable_document(), std::uint64_t{random()});
+    ASSERT_TRUE(writer.append_frame(frame).ok());
+  }
+  int measured_count = 0;
+  const auto estimate_count = [&](int start_minutes, int end_minutes) {
+    measured_count = 0;
+    return double(estimate_archive(file_system_, directory_, make_time(start_minutes),
+                                   make_time(end_minutes),
+                                   [&](const messages::Change&) {
+                                     ++measured_count;
+                                     return 1;
+                                   })
+                      .value());
+  };
+  EXPECT_EQ(estimate_count(5, 25), 20);
+  EXPECT_NEAR(estimate_count(70, 370), 300, 32);
+  EXPECT_LT(measured_count, 100);
 }
 
 }  // namespace

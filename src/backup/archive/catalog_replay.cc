@@ -9,6 +9,7 @@ namespace waybill::backup {
 CatalogReplay::CatalogReplay(const Manifest& manifest)
     : config_set_id_(manifest.config_set_id()),
       cluster_uuid_(manifest.cluster_uuid()),
+      unfinished_drops_(manifest.unfinished_drops().begin(), manifest.unfinished_drops().end()),
       database_names_(manifest.database_names().begin(), manifest.database_names().end()) {
   for (const CollectionBackup& backup : manifest.collections()) {
     (collections_[backup.metadata().incarnation()].backup = backup).clear_files();
@@ -50,6 +51,10 @@ Status CatalogReplay::apply_collection(const config::CollectionChange& change, H
   const config::CollectionRecord& record = change.record();
   const std::uint64_t incarnation = record.metadata().incarnation();
   const bool is_known = collections_.contains(incarnation);
+  if (record.has_tombstones() || (record.state() != config::CollectionRecord::DROPPING &&
+                                  record.state() != config::CollectionRecord::RENAMING)) {
+    unfinished_drops_.erase(incarnation);
+  }
   if (record.has_tombstones()) {
     // Clients see a rename's target until the rename replaces it.
     if (!record.is_rename_target()) collections_.erase(incarnation);

@@ -38,6 +38,10 @@ class CatalogReplay {
 
   // By incarnation. Holds a collection until its drop, or the rename onto it, has completed.
   const std::map<std::uint64_t, Collection>& get_collections() const { return collections_; }
+  // Those of Manifest::unfinished_drops that have still not ended.
+  const std::map<std::uint64_t, std::string>& get_unfinished_drops() const {
+    return unfinished_drops_;
+  }
   // Every replica set that has been a shard since the backup.
   const std::vector<Shard>& get_shards() const { return shards_; }
   // Returns a manifest without collections.
@@ -49,6 +53,7 @@ class CatalogReplay {
   std::uint64_t config_set_id_;
   std::string cluster_uuid_;
   std::map<std::uint64_t, Collection> collections_;
+  std::map<std::uint64_t, std::string> unfinished_drops_;
   std::vector<Shard> shards_;
   std::set<std::string> database_names_;
   std::map<std::string, messages::UserRecord> users_;

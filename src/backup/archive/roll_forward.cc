@@ -66,6 +66,7 @@ class RollForward : public std::enable_shared_from_this<RollForward> {
 
   Task<Result<Manifest>> run_steps() {
     CO_RETURN_IF_ERROR(replay_catalog());
+    if (!options_.accepts_unfinished_drop) CO_RETURN_IF_ERROR(check_no_unfinished_drop());
     CO_RETURN_IF_ERROR(select_collections());
     CO_ASSIGN_OR_RETURN(const bool is_resumed, resume_progress());
     if (!is_resumed) {
@@ -187,6 +188,17 @@ class RollForward : public std::enable_shared_from_this<RollForward> {
     return {};
   }
 
+  Status check_no_unfinished_drop() const {
+    for (const auto& [incarnation, name] : catalog_.get_unfinished_drops()) {
+      if (!options_.collection.empty() && options_.collection != name) continue;
+      return make_error(ErrorCode::invalid_options,
+                        "the backup lacks {}, whose drop began before it and ended after {}; "
+                        "start from an earlier backup, or choose another --collection",
+                        name, format_time(options_.end_time));
+    }
+    return {};
+  }
+
   void record_last_entry_time(std::uint64_t set_id, HybridTime time) {
     std::uint64_t& recorded = (*manifest_.mutable_last_entry_times())[set_id];
     recorded = std::max(recorded, to_underlying(time));
@@ -238,22 +250,24 @@ class RollForward : public std::enable_shared_from_this<RollForward> {
   }
 
   Task<Status> measure_changes(const CatalogReplay::Shard& shard, std::uint64_t& total_bytes) {
-    const auto byte_count = std::make_shared<std::uint64_t>();
-    CO_ASSIGN_OR_RETURN(const HybridTime time, co_await run_on_thread([this, &shard, byte_count] {
-                          return visit_changes(shard, [&](const Change& change) {
-                            *byte_count += change.ByteSizeLong() + replay_overhead_bytes;
-                            return Status();
-                          });
+    CO_ASSIGN_OR_RETURN(const std::uint64_t byte_count, co_await run_on_thread([this, &shard] {
+                          return estimate_replay_bytes(shard);
                         }));
-    total_bytes += *byte_count;
-    record_last_entry_time(shard.record.set_id(), time);
+    total_bytes += byte_count;
+    co_return Status();
+  }
+
+  Task<Status> add_shard(const CatalogReplay::Shard& shard) {
+    CO_ASSIGN_OR_RETURN(const HybridTime last_entry_time,
+                        co_await run_on_thread([this, &shard] { return add_changes(shard); }));
+    record_last_entry_time(shard.record.set_id(), last_entry_time);
     co_return Status();
   }
 
   Task<Status> fill_partitions() {
     std::vector<Task<Status>> sources;
     for (const CatalogReplay::Shard& shard : catalog_.get_shards())
-      sources.push_back(run_on_thread([this, &shard] { return add_changes(shard); }));
+      sources.push_back(add_shard(shard));
     for (const CollectionBackup& backup : base_.collections()) {
       const std::uint64_t incarnation = backup.metadata().incarnation();
       if (!outputs_.contains(incarnation)) continue;
@@ -307,18 +321,23 @@ class RollForward : public std::enable_shared_from_this<RollForward> {
     return last_time;
   }
 
-  Result<HybridTime> visit_changes(const CatalogReplay::Shard& shard, ChangeVisitor visitor) const {
+  Result<std::uint64_t> estimate_replay_bytes(const CatalogReplay::Shard& shard) const {
+    return estimate_archive(file_system_, get_shard_directory(options_.archive, shard),
+                            shard.start_time, shard.end_time.value_or(options_.end_time),
+                            [&](const Change& change) -> std::uint64_t {
+                              if (!outputs_.contains(change.incarnation())) return 0;
+                              return change.ByteSizeLong() + replay_overhead_bytes;
+                            });
+  }
+
+  // Returns the result of read_set.
+  Result<HybridTime> add_changes(const CatalogReplay::Shard& shard) const {
     return read_set(shard.record.set_id(), get_shard_directory(options_.archive, shard),
                     shard.start_time, shard.end_time.value_or(options_.end_time),
                     [&](const Change& change) {
-                      return outputs_.contains(change.incarnation()) ? visitor(change) : Status();
+                      if (!outputs_.contains(change.incarnation())) return Status();
+                      return partitions_->add_change(change);
                     });
-  }
-
-  Status add_changes(const CatalogReplay::Shard& shard) const {
-    RETURN_IF_ERROR(visit_changes(
-        shard, [&](const Change& change) { return partitions_->add_change(change); }));
-    return {};
   }
 
   Status add_base_documents(std::uint64_t incarnation, const DocumentFile& file) const {

@@ -36,6 +36,8 @@ struct RollForwardOptions {
   std::string output_directory;
   // The result holds exactly the changes up to this time.
   HybridTime end_time{};
+  // Accepts the lack of a collection whose drop began before the backup and ends after `end_time`.
+  bool accepts_unfinished_drop = true;
   // If not empty, the result holds only the collection that has this name at `end_time`.
   std::string collection;
   // How many shards, files or partitions are processed at once.

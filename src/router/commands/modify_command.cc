@@ -10,6 +10,7 @@
 #include "router/commands/handlers.h"
 #include "router/commands/index_lookup.h"
 #include "router/dispatch/config_calls.h"
+#include "router/protocol/namespace_name.h"
 
 namespace waybill::router {
 namespace {
@@ -131,6 +132,8 @@ Task<Status> run_modify_collection(Context& context) {
   const std::string options = read_collection_options(arguments);
   const std::string view_options = read_view_options(arguments);
   CO_RETURN_IF_ERROR(arguments.finish());
+  if (const std::string& name = context.request.collection_name; is_config_collection(name))
+    co_return check_collection_is_writable(name);
   const bool has_options = !DocumentView(options).empty();
   if (!DocumentView(view_options).empty()) {
     if (!has_index && !has_options)

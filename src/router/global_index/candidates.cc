@@ -107,6 +107,8 @@ class Lookup {
         }
         std::ranges::move(*reply->mutable_document_keys(), std::back_inserter(pass.document_keys));
         if (!reply->last_entry_key().empty()) pass.last_entry_key = reply->last_entry_key();
+        // A follower must not show the session a value that this look-up has found to be gone.
+        context_.observe_operation_time(reply->operation_time());
         pass.removal_tokens.push_back(std::move(*reply->mutable_removal_token()));
       }
       if (dispatcher_.has_failed_attempt()) continue;

@@ -75,6 +75,8 @@ class TransactionWriter {
   Dispatcher dispatcher_;
   std::size_t next_index_ = 0;
   bool has_failed_ = false;
+  // See TransactionWriteReply.needs_order.
+  bool needs_order_ = false;
 };
 
 Task<Status> TransactionWriter::run_statements() {
@@ -155,7 +157,8 @@ Result<bool> TransactionWriter::encode_keyed(const CollectionView& view, std::si
   return true;
 }
 
-// Any error aborts all statements, so those of different shards need no order.
+// Any error aborts all statements, so those of different shards need no order, unless they share
+// unique keys.
 Task<Status> TransactionWriter::run_keyed_round(const CollectionView& view) {
   const Options& options = context_.services.options;
   Requests requests;
@@ -175,8 +178,10 @@ Task<Status> TransactionWriter::run_keyed_round(const CollectionView& view) {
     if (!*is_keyed) co_return co_await run_search(view);
     byte_count += message.document().size() + message.filter().size();
     const ShardId shard = view.table->find_owner(message.key());
+    if (needs_order_ && !requests.empty() && !requests.contains(shard)) break;
     *get_request(requests, view, shard).mutable_write()->add_statements() = std::move(message);
   }
+  for (auto& [shard, request] : requests) request.set_is_concurrent(requests.size() > 1);
   CO_ASSIGN_OR_RETURN(Replies replies, co_await send_requests(requests));
   for (auto& [shard, reply] : replies) {
     for (int position = 0; position < reply.results_size(); ++position) {
@@ -343,6 +348,8 @@ Task<Result<Replies>> TransactionWriter::send_requests(Requests& requests) {
       dispatcher_.record_failure(std::move(reply).error());
       continue;
     }
+    needs_order_ |= reply->needs_order();
+    if (reply->needs_order()) continue;
     const int count = std::max(request.matched_keys_size(), request.write().statements_size());
     if (reply->results().empty() || reply->results_size() > count) {
       co_return make_error(ErrorCode::protocol_error, "a shard sent {} results for {} statements",

@@ -238,6 +238,7 @@ Task<Result<messages::FindEntriesReply>> find_entries(GlobalIndexContext& contex
     snapshot.reset();
   }
   if (request.has_snapshot()) co_return reply;
+  reply.set_operation_time(to_underlying(shard.replica.get_applied_time()));
   CO_ASSIGN_OR_RETURN(*reply.mutable_removal_token(),
                       make_removal_token(context, *schema, intervals));
   CO_RETURN_IF_ERROR(co_await shard.replica.confirm_primary(term, deadline));

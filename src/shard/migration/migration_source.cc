@@ -1,7 +1,8 @@
 #include "shard/migration/migration_source.h"
 
+#include <utility>
+
 #include "runtime/executor.h"
-#include "runtime/task_group.h"
 #include "shard/sessions/session_records.h"
 
 namespace waybill::shard {
@@ -17,6 +18,10 @@ std::size_t get_change_bytes(std::string_view key, const storage::Value& value) 
 // A migration examines every session's mark, in this many parts side by side. Sessions start with
 // a random byte.
 constexpr int mark_part_count = 4;
+
+// One read takes this part of the migration's window, and the next runs while it is sent.
+constexpr std::uint64_t window_bytes_per_read_byte = 4;
+constexpr std::size_t expected_compression_ratio = 2;
 
 std::deque<storage::KeyRange> divide_marks(const storage::KeyRange& marks) {
   std::deque<storage::KeyRange> parts{marks};
@@ -88,12 +93,11 @@ void MigrationSource::collect_changes(std::span<const Mutation> mutations) {
   }
 }
 
-// Reads a quarter of the window, so that the rest covers the time of the read.
 Task<Result<storage::ScanResult>> MigrationSource::read_range(storage::KeyRange unread_range) {
   const storage::Snapshot snapshot = context_.store.get_snapshot();
   auto read = [snapshot, filter = filter_, range = std::move(unread_range),
-               max_bytes = context_.options.migration_window_bytes /
-                           4](const CancellationFlag& is_cancelled) -> Result<storage::ScanResult> {
+               max_bytes = context_.options.migration_window_bytes / window_bytes_per_read_byte](
+                  const CancellationFlag& is_cancelled) -> Result<storage::ScanResult> {
     storage::ScanResult result{.remaining_range = range};
     std::size_t byte_count = 0;
     const storage::Visitor visit = [&](std::string_view key, std::string_view value) {
@@ -115,22 +119,35 @@ Task<Result<storage::ScanResult>> MigrationSource::read_range(storage::KeyRange 
   co_return result;
 }
 
-Task<Status> MigrationSource::read_entries() {
+void MigrationSource::start_read() {
+  if (reads_.get_task_count() == 0 && read_status_.ok() && !unread_ranges_.empty())
+    reads_.spawn_inline(read_entries());
+}
+
+Task<> MigrationSource::read_entries() {
+  if (uncharged_bytes_ > 0) {
+    co_await context_.store.get_io_budget().acquire_bytes(
+        storage::IoConsumer::migration,
+        std::exchange(uncharged_bytes_, 0) / expected_compression_ratio);
+  }
   std::vector<Task<Result<storage::ScanResult>>> reads;
   for (const storage::KeyRange& range : unread_ranges_) {
     if (reads.empty() || filter_.marks.contains(range.begin)) reads.push_back(read_range(range));
   }
   auto results = co_await when_all(context_.runtime, std::move(reads));
   for (const auto& result : results) {
-    if (!result.ok()) co_return result.error();
+    if (result.ok()) continue;
+    read_status_ = result.error();
+    co_return;
   }
   auto range = unread_ranges_.begin();
   for (Result<storage::ScanResult>& result : results) {
+    for (const auto& [key, value] : result->entries) uncharged_bytes_ += key.size() + value.size();
     std::ranges::move(result->entries, std::back_inserter(entries_));
     *range = std::move(result->remaining_range);
     range = result->is_complete ? unread_ranges_.erase(range) : std::next(range);
   }
-  co_return Status();
+  entry_bytes_ += uncharged_bytes_;
 }
 
 void MigrationSource::take_changes(std::size_t max_bytes, Chunk& chunk) {
@@ -147,13 +164,20 @@ void MigrationSource::take_changes(std::size_t max_bytes, Chunk& chunk) {
 
 Task<Result<MigrationSource::Chunk>> MigrationSource::take_chunk(std::size_t max_bytes) {
   max_bytes = std::max<std::size_t>(max_bytes, 1);
-  while (entries_.empty() && !unread_ranges_.empty()) CO_RETURN_IF_ERROR(co_await read_entries());
+  while (entries_.empty() && !unread_ranges_.empty()) {
+    start_read();
+    co_await reads_.wait_until_empty();
+    CO_RETURN_IF_ERROR(std::exchange(read_status_, {}));
+  }
   Chunk chunk;
   if (entries_.empty()) take_changes(max_bytes, chunk);
   for (; !entries_.empty() && chunk.byte_count < max_bytes; entries_.pop_front()) {
     auto& [key, value] = entries_.front();
+    entry_bytes_ -= key.size() + value.size();
     chunk.add_item(std::move(key), storage::make_value(std::move(value)));
   }
+  if (entry_bytes_ <= context_.options.migration_window_bytes / window_bytes_per_read_byte)
+    start_read();
   chunk.reply.message.set_backlog_bytes(change_bytes_);
   co_return chunk;
 }

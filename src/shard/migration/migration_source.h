@@ -5,6 +5,7 @@
 
 #include "messages/migration.pb.h"
 #include "rpc/shared_reply.h"
+#include "runtime/task_group.h"
 #include "shard/ownership/catalog.h"
 #include "shard/state/contexts.h"
 #include "shard/state/overlay.h"
@@ -53,7 +54,9 @@ class MigrationSource {
   };
 
   Task<Result<storage::ScanResult>> read_range(storage::KeyRange unread_range);
-  Task<Status> read_entries();
+  // Does nothing while a read runs or its failure is unreported, or after the last one.
+  void start_read();
+  Task<> read_entries();
   void take_changes(std::size_t max_bytes, Chunk& chunk);
 
   StoreContext& context_;
@@ -61,10 +64,15 @@ class MigrationSource {
   std::deque<storage::KeyRange> unread_ranges_;
   // Read for the copy, and not yet taken.
   std::deque<storage::KeyValue> entries_;
+  std::size_t entry_bytes_ = 0;
+  // Of the last read. The next one charges them to the I/O budget.
+  std::size_t uncharged_bytes_ = 0;
+  Status read_status_;
   Overlay::Changes changes_;
   std::size_t change_bytes_ = 0;
   bool is_collecting_ = true;
   bool has_overflowed_ = false;
+  TaskGroup reads_{context_.runtime};
 };
 
 }  // namespace waybill::shard

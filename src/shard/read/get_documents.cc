@@ -220,6 +220,7 @@ rpc::CallTask get_documents(GetCall& call, ReadContext& context) {
     if (read_cached(context.store, schema, access, documents)) break;
     if (std::exchange(is_refusable, false) && !context.store.admit_miss())
       co_return context.server.shed_request();
+    authority.start_confirmation();
     CO_ASSIGN_OR_RETURN(pin, co_await load_documents(context, schema, access, documents.size()));
   }
   for (const std::string_view key : access.keys) {

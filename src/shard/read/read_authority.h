@@ -1,5 +1,7 @@
 #pragma once
 
+#include <memory>
+
 #include "messages/shard.pb.h"
 #include "replication/replica.h"
 
@@ -49,8 +51,21 @@ class ReadAuthority {
   // For a read whose own work may have outlasted the first deadline.
   void set_deadline(MonotonicTime deadline) { deadline_ = deadline; }
 
+  // For a read that is about to wait for the disk: `confirm` then takes the result of the quorum
+  // exchange that serves the reads which arrived with it, instead of starting another. That proves
+  // the applied state current after the request's arrival, and each later state is committed, so
+  // it too was current at some time during the request.
+  void start_confirmation() {
+    if (is_follower_ || confirmation_ ||
+        !replica_.is_time_reserved(HybridTime{options_.after_time()})) {
+      return;
+    }
+    confirmation_ = std::make_unique<replication::PrimaryWait>(confirm());
+  }
+
   replication::PrimaryWait confirm(replication::Urgency urgency = replication::Urgency::batched) {
     if (is_follower_) return replica_.check_follower_read(options_.max_lag_ms() * 1ms);
+    if (confirmation_) return std::move(*std::exchange(confirmation_, nullptr));
     if (!replica_.is_time_reserved(HybridTime{options_.after_time()}))
       return reserve_time_and_confirm(urgency);
     return replica_.confirm_primary(term_, deadline_, urgency);
@@ -68,6 +83,7 @@ class ReadAuthority {
   MonotonicTime deadline_;
   bool is_follower_;
   replication::Term term_{};
+  std::unique_ptr<replication::PrimaryWait> confirmation_;
 };
 
 }  // namespace waybill::shard

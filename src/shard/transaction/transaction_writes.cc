@@ -104,6 +104,12 @@ class StatementWriter {
 
  private:
   Transaction& get_transaction() const { return *reader_.get_transaction(); }
+  bool has_unique_global_index() const {
+    const Collection* const collection =
+        context_.catalog.find_latest_collection(IncarnationId{write_->header().incarnation()});
+    return collection != nullptr &&
+           std::ranges::any_of(collection->schema->global_indexes, &GlobalIndex::is_unique);
+  }
   WriteInput make_input(int index);
   Task<Result<StatementResult>> execute_statement(int index);
   Task<Status> apply_write(PlannedWrite& write);
@@ -130,12 +136,14 @@ class StatementWriter {
 Task<Result<messages::TransactionWriteReply>> StatementWriter::execute() {
   if (request_.context().transaction_id().empty() || write_->statements().empty())
     co_return make_error(ErrorCode::bad_value, "the request has no transaction or no statement");
+  messages::TransactionWriteReply reply;
+  reply.set_needs_order(request_.is_concurrent() && has_unique_global_index());
+  if (reply.needs_order()) co_return reply;
   CO_RETURN_IF_ERROR(co_await reader_.open());
   const auto& used = request_.context().used_write_set_versions();
   get_transaction().write_set.retain_versions({used.data(), used.data() + used.size()});
   const int count =
       request_.matched_keys().empty() ? write_->statements_size() : request_.matched_keys_size();
-  messages::TransactionWriteReply reply;
   for (int index = 0; index < count; ++index) {
     Result<StatementResult> result = co_await execute_statement(index);
     if (result.ok()) {

@@ -1,0 +1,72 @@
+"""A backup starts while a drop waits for a shard. It is then rolled forward to just before the time
+of the drop's change event, which roll-forward lists too.
+
+Expected: the result holds the collection, or the roll-forward fails.
+Got: it succeeds without the collection.
+--control takes the backup before the drop.
+"""
+
+import os
+import subprocess
+import threading
+
+from config_partition import cut_config_from_shard, heal_partition
+from deployment import Deployment
+from harness import IS_CONTROL, WAYBILL, run_case, run_waybill, wait_until
+from partitioned_router import enter_network_namespace
+
+PARTITION_S = 4
+
+
+def roll_back_drop(deployment, archive_directory):
+    client = deployment.connect()
+    parcels = client.ravelo.parcels
+    client.admin.command("shardCollection", parcels.full_name, key={"_id": "hashed"})
+    parcels.insert_many([{"_id": key} for key in range(30)])
+    wait_until(lambda: len(os.listdir(archive_directory)) >= len(deployment.sets), "the archive")
+    backup_directory, output_directory = f"{deployment.root}/backup", f"{deployment.root}/output"
+    backup_command = ["backup", *deployment.target_arguments, "--output", backup_directory]
+    if IS_CONTROL:
+        run_waybill(*backup_command)
+    stream = parcels.watch()
+    cut_config_from_shard(deployment, "shard2")
+    threading.Timer(PARTITION_S, heal_partition).start()
+    drop_thread = threading.Thread(target=parcels.drop)
+    drop_thread.start()
+    drop_thread.join(1)
+    if not IS_CONTROL:
+        run_waybill(*backup_command)
+    drop_time = stream.next()["clusterTime"]
+    command = ["roll-forward", "--input", backup_directory, "--archive", archive_directory]
+
+    def has_archive_passed_drop():
+        listing = run_waybill(*command, check=False).stdout
+        end_seconds = listing.rpartition("(")[2].partition(":")[0]
+        return "ends at" in listing and int(end_seconds) > drop_time.time
+
+    wait_until(has_archive_passed_drop, "the archive to pass the drop")
+    before = f"{drop_time.time}:{drop_time.inc}"
+    result = run_waybill(*command, "--before", before, "--output", output_directory, check=False)
+    print(result.stdout, result.stderr)
+    if result.returncode != 0 and not IS_CONTROL:
+        return None
+    listing = run_waybill("restore", "--input", output_directory, "--verify-only").stdout
+    return (
+        None if parcels.full_name in listing else f"the state before {before} lacks the collection"
+    )
+
+
+def check_roll_forward():
+    with Deployment(shard_count=3, uses_groups=True, balancer_enabled=False) as deployment:
+        archive_directory = f"{deployment.root}/archive"
+        os.mkdir(archive_directory)
+        command = [WAYBILL, "archive", *deployment.target_arguments, "--output", archive_directory]
+        archiver = subprocess.Popen(command, stderr=subprocess.DEVNULL)
+        try:
+            return roll_back_drop(deployment, archive_directory)
+        finally:
+            archiver.kill()
+
+
+enter_network_namespace()
+run_case(check_roll_forward)
