@@ -47,3 +47,13 @@ A rank alone cannot decide an election under load: the deferred follower has the
 successor is the follower that gets every batch at once, until the other has acknowledged first eight times in a row. A slow
 successor thus costs no latency, and loses the election, which is the better outcome. `successor_test.cc` covers both cases, and
 `FailureDomainScenario` the loss of a domain. The config service's own set has no successor.
+
+## A host that has just lost a primary
+
+[On separate machines](multi_host.md#a-quarter-of-the-peak-beside-slow-machines), each failover was followed by a transfer of another shard's primary, and one such primary
+returned after 0.4 s. The logs are gone, but the balancer cannot have made both transfers: one leaves its shard without candidates for six rounds. Its
+evidence was per shard, though, while most faults are a host's. The host that has just lost a primary has the fewest, and its other followers look healthy
+under a slow CPU, a slow disk or a cut from the routers. So the next round sent it a primary, which had the same reason to hand over.
+
+A host now gets no primary for six rounds after it has lost one other than by the balancer's transfer, and for twice as long after each repetition. A shard
+without a known primary counts for its last host; before, an election made that host look empty. `HostThatLosesAPrimaryGetsNoOtherForADoublingTime` covers the back-off.

@@ -29,7 +29,8 @@ using replication::MemberStatus;
 // something else reverts become rare.
 constexpr int required_round_count = 3;
 constexpr std::size_t max_backoff_exponent = 8;
-// A shard's transfers are recent until it has had none for this many rounds.
+// A shard's transfers, or a host's lost primaries, are recent until it has had none for this many
+// rounds.
 constexpr std::uint64_t transfer_memory_round_count = 1024;
 // A successor must apply its whole log before it serves, so its lag adds to the transfer's stall.
 constexpr Duration max_successor_lag = 250ms;
@@ -95,6 +96,16 @@ class PrimaryBalancer {
     std::map<std::string, int> healthy_round_counts;
     std::size_t recent_transfer_count = 0;
     std::uint64_t last_transfer_round = 0;
+    // Of the last known primary, even while `status` names none.
+    std::string primary_host;
+  };
+
+  // A primary that leaves its host without a transfer by this balancer indicates a fault, which may
+  // not show in the host's followers: a slow CPU or disk, or no link to the routers. Another
+  // primary would leave too, so the host gets none before end_round.
+  struct HostBackoff {
+    std::size_t exponent = 0;
+    std::uint64_t end_round = 0;
   };
 
   using MemberFilter = bool (*)(const ShardHistory& history, const replication::Member& member);
@@ -131,16 +142,40 @@ class PrimaryBalancer {
     return moves;
   }
 
-  // An even spread never takes a primary to a domain that is less preferred.
+  // An even spread never takes a primary to a domain that is less preferred. A shard in an election
+  // counts for its last primary's host, which would otherwise seem to have room.
   std::vector<PrimaryPlacement> list_balanced_placements() const {
     std::vector<PrimaryPlacement> placements = list_placements(is_candidate);
+    for (const auto& [shard, history] : histories_) {
+      if (history.status.name().empty() && !history.primary_host.empty())
+        placements.push_back({.shard = shard, .host = history.primary_host});
+    }
     std::erase_if(placements, is_config_placement);
     for (PrimaryPlacement& placement : placements) {
       std::erase_if(placement.successor_hosts, [&](const std::string& host) {
-        return get_rank(host) > get_rank(placement.host);
+        return get_rank(host) > get_rank(placement.host) || is_in_backoff(host);
       });
     }
     return placements;
+  }
+
+  bool is_in_backoff(const std::string& host) const {
+    const auto found = backoffs_by_host_.find(host);
+    return found != backoffs_by_host_.end() && round_ < found->second.end_round;
+  }
+
+  void observe_primary_host(ShardHistory& history) {
+    const replication::Member* primary =
+        replication::find_member(history.status.replica_set(), history.status.name());
+    if (primary == nullptr) return;
+    const std::string host = std::exchange(history.primary_host, get_member_host(*primary));
+    if (host.empty() || host == history.primary_host) return;
+    HostBackoff& backoff = backoffs_by_host_[host];
+    if (round_ > backoff.end_round + transfer_memory_round_count) backoff.exponent = 0;
+    // One fault may remove several primaries.
+    if (!is_in_backoff(host))
+      backoff.exponent = std::min(backoff.exponent + 1, max_backoff_exponent);
+    backoff.end_round = round_ + (required_round_count << backoff.exponent);
   }
 
   void report_unknown_domains() {
@@ -182,7 +217,9 @@ class PrimaryBalancer {
       polls.spawn(poll_member({member.name(), member.address()}, statuses));
     }
     co_await polls.wait_until_empty();
-    update_history(histories_[ShardId{record.id()}], statuses);
+    ShardHistory& history = histories_[ShardId{record.id()}];
+    update_history(history, statuses);
+    observe_primary_host(history);
   }
 
   void update_history(ShardHistory& history, const std::vector<MemberStatus>& statuses) const {
@@ -283,6 +320,7 @@ class PrimaryBalancer {
     WAYBILL_LOG(context_.runtime, info, "primary_moved", "from={} to={}", history.status.name(),
                 request.successor_name());
     history.status.set_name(request.successor_name());
+    history.primary_host = move.host;
     co_return true;
   }
 
@@ -293,6 +331,7 @@ class PrimaryBalancer {
   std::map<std::string, std::string> hosts_by_name_;
   std::map<ShardId, ShardHistory> histories_;
   std::map<std::string, std::string> domains_by_host_;
+  std::map<std::string, HostBackoff> backoffs_by_host_;
 };
 
 }  // namespace

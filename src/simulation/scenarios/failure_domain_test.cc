@@ -30,6 +30,30 @@ TEST_F(FailureDomainScenario, PrimariesOfALostDomainSpreadOverTheOthers) {
   EXPECT_THAT(primary_names, testing::ElementsAre("shard0-1", "shard1-2", "shard2-1"));
 }
 
+TEST_F(FailureDomainScenario, HostThatLosesAPrimaryGetsNoOtherForADoublingTime) {
+  const std::vector<std::string> shards = {"shard0", "shard1", "shard2"};
+  for (std::size_t index = 0; index < shards.size(); ++index) {
+    Process& member = *cluster_.get_members(shards[index])[index];
+    if (&wait_for_primary(shards[index]) != &member) transfer_leadership(member);
+  }
+  ASSERT_TRUE(
+      run_task(connect_client(0).administration.run_command("admin", "{'balancerStart': 1}"))
+          .is_ok);
+  world_.run_for(10s);
+  const auto find_shard_on_first_host = [&] {
+    return std::ranges::find_if(shards, [&](const std::string& shard) {
+      return cluster_.get_members(shard).front()->is_primary();
+    });
+  };
+  for (const Duration backoff : {5s, 11s}) {
+    transfer_leadership(*cluster_.get_members(*find_shard_on_first_host())[1]);
+    world_.run_for(backoff);
+    ASSERT_EQ(find_shard_on_first_host(), shards.end());
+    wait_until("the spread is even", [&] { return find_shard_on_first_host() != shards.end(); });
+    world_.run_for(2s);
+  }
+}
+
 class PrimaryDomainScenario : public Scenario {
  protected:
   PrimaryDomainScenario()
