@@ -113,6 +113,8 @@ async function measureRecovery(limited, capacity, record) {
       connections: limited.options.connections,
       rate: 2 * capacity,
       'timeout-ms': 250,
+      // Otherwise this would measure how long the generator's own backlog lasts.
+      'pool-timeout-ms': 250,
       'overload-retries': 2,
       'report-interval': 1,
       duration,
@@ -211,6 +213,8 @@ async function measureOtherShards(limited, capacity, record) {
   const client = await cluster.connect();
   const shipments = await createShardedCollection(client, 'probe.shipments', { _id: 1 }, middles);
   await shipments.insertMany(/** @type {any[]} */ ([{ _id: 0 }, ...middles]));
+  // With one router, all of a reader's requests share one pool.
+  const uri = cluster.getRouterUri(0);
   const readers = {
     Node: [process.execPath, 'pool_reader.js'],
     PyMongo: [getPeerProgram('clients', 'python'), 'pool_reader.py'],
@@ -220,7 +224,7 @@ async function measureOtherShards(limited, capacity, record) {
   const seconds = warmupSeconds + Number(options.duration);
   for (const [driver, [program, script]] of Object.entries(readers)) {
     const measureHealthyReads = async () => {
-      const argumentList = [path.join(import.meta.dirname, script), cluster.uri, rate, seconds];
+      const argumentList = [path.join(import.meta.dirname, script), uri, rate, seconds];
       /** @type {number[][]} */
       const [, ...latenciesMs] = JSON.parse(
         await runProcess(program, argumentList, { cpus: options['generator-cpus'] }),
@@ -288,6 +292,13 @@ async function measureSharedCpus(limited, capacity, record) {
   });
 }
 
+const slowShardCase = {
+  shards: 3,
+  selectLimitedNodes: selectFirstShard,
+  flags: firstShardFlags,
+  measure: measureOtherShards,
+};
+
 /** @type {Record<string, Case>} */
 export const cases = {
   shard: { shards: 1, routers: 2, selectLimitedNodes: selectFirstShard, measure: measureGoodput },
@@ -310,13 +321,9 @@ export const cases = {
     flags: firstShardFlags,
     measure: measureNeedlessRefusals,
   },
-  'slow-shard': {
-    shards: 3,
-    routers: 1,
-    selectLimitedNodes: selectFirstShard,
-    flags: firstShardFlags,
-    measure: measureOtherShards,
-  },
+  'slow-shard': { ...slowShardCase, routers: 4 },
+  // The slow shard's commands and refusals alone could saturate this router.
+  'slow-shard-one-router': { ...slowShardCase, routers: 1 },
   'slow-primary': {
     shards: 1,
     routers: 2,

@@ -114,6 +114,8 @@ void add_load_options(OptionGroup group, Options& options) {
   group.add_number("--duration", options.duration_seconds, 0, 1e7, "Seconds measured");
   group.add_number("--timeout-ms", options.timeout_ms, 1, 86'400'000,
                    "How long a request is retried");
+  group.add_number("--pool-timeout-ms", options.pool_timeout_ms, 0, 86'400'000,
+                   "With --rate, the longest wait for a connection; 0 sets no limit");
   group.add_number("--overload-retries", options.max_overload_retry_count, 0, 1'000'000,
                    "Most retries after which an overload error is final; drivers make 2");
   group.add_option("--generator-index", options.generator_index, "Index of this generator");

@@ -50,6 +50,7 @@ struct Options {
   std::string database = "ravelo";
   std::string collection = "shipments";
   std::int64_t timeout_ms = 30'000;
+  std::int64_t pool_timeout_ms = 0;
   std::int64_t max_overload_retry_count = 1'000'000;
 
   std::uint64_t seed = 1;

@@ -194,15 +194,19 @@ Task<Result<DocumentView>> Session::run_command(Kind kind, std::string_view data
         (retry_ == Retry::after_backoff && retry_count >= options_.max_overload_retry_count)) {
       co_return std::move(status).error();
     }
-    ++retry_counts_.attempt_count;
-    if (retry_count == 1) ++retry_counts_.repeated_count;
     if (retry_ == Retry::after_backoff) {
       const Duration max_backoff = overload_backoff * (1 << std::min(retry_count, 4));
-      co_await sleep_for(runtime_, runtime_.generate_random_duration(0ms, max_backoff));
+      const MonotonicTime retry_time =
+          runtime_.get_deadline_after(runtime_.generate_random_duration(0ms, max_backoff));
+      // Like a driver, it reports the refusal if the back-off would outlast the timeout.
+      if (retry_time >= deadline) co_return std::move(status).error();
+      co_await sleep_until(runtime_, retry_time);
     } else {
       select_router(router_ + 1);
       if (retry_count > 0) co_await sleep_for(runtime_, retry_interval * std::min(retry_count, 10));
     }
+    ++retry_counts_.attempt_count;
+    if (retry_count == 1) ++retry_counts_.repeated_count;
   }
 }
 

@@ -114,6 +114,10 @@ Task<> Worker::run_open_loop() {
     if (now >= workload_.end_time.load()) break;
     const MonotonicTime scheduled_time = take_scheduled_time();
     if (scheduled_time >= workload_.end_time.load()) break;
+    if (options_.pool_timeout_ms > 0 && now - scheduled_time > options_.pool_timeout_ms * 1ms) {
+      ++report_.totals["unsent_operations"];
+      continue;
+    }
     if (scheduled_time > now) co_await sleep_until(runtime_, scheduled_time);
     operations.spawn_inline(send_on_idle_client(scheduled_time));
   }
