@@ -199,6 +199,20 @@ TEST_F(RouterAdmissionTest, RefusalsLeaveTheRouterTimeForOtherClients) {
   EXPECT_GT(refusal_count, 25);
 }
 
+TEST_F(RouterAdmissionTest, SurgeOfRefusalsAfterFewDoesNotSaturateTheRouter) {
+  cluster_.router_runtime.get_host().cpu_costs.per_resumption = 20us;
+  tasks_.spawn(send_commands(second_shard_read, 20ms, no_limit));
+  set_read_cost();
+  tasks_.spawn(send_commands(first_shard_read, read_cost * 2 / 3, no_limit));
+  cluster_.world.run_for(4s);
+  for (int index = 0; index < 100; ++index) tasks_.spawn(run_closed_loop(10s));
+  for (int index = 0; index < 5; ++index) {
+    const Duration initial_cpu_time = cluster_.router_runtime.get_cpu_time();
+    cluster_.world.run_for(100ms);
+    EXPECT_LT(cluster_.router_runtime.get_cpu_time() - initial_cpu_time, 85ms) << index;
+  }
+}
+
 class StarvedRouterTest : public RouterAdmissionTest {
  protected:
   static constexpr int waiting_limit = 200;

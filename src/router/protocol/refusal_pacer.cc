@@ -18,7 +18,8 @@ constexpr double unlimited_rate = 1e9;
 constexpr Duration min_refusal_delay = 10ms;
 constexpr Duration release_interval = 1ms;
 // Unused credit is kept for this long.
-constexpr Duration burst_duration = 10ms;
+constexpr Duration burst_duration = 4ms;
+constexpr double min_burst_count = 2;
 constexpr double min_starved_share = 0.5;
 constexpr Duration smoothing_duration = 400ms;
 
@@ -64,7 +65,7 @@ bool RefusalPacer::is_starved() {
 void RefusalPacer::advance_time() {
   const MonotonicTime now = std::max(runtime_.get_scheduler().get_recent_time(), credit_time_);
   credit_ = std::min(credit_ + max_rate_ * to_seconds(now - std::exchange(credit_time_, now)),
-                     max_rate_ * to_seconds(burst_duration));
+                     std::max(max_rate_ * to_seconds(burst_duration), min_burst_count));
   if (now >= window_start_time_ + window_duration) evaluate_window(now);
 }
 
@@ -80,16 +81,19 @@ void RefusalPacer::evaluate_window(MonotonicTime now) {
 
   const double utilization = cpu_share + run_queue_share;
   const double refusal_rate = std::exchange(refusal_count_, 0) / seconds;
-  const double other_rate = std::exchange(request_count_, 0) / seconds - refusal_rate;
+  const double request_rate = std::exchange(request_count_, 0) / seconds;
   const bool is_shared =
       std::exchange(has_unaffected_command_, false) || run_queue_share_ > min_starved_share;
   const double max_utilization = is_shared ? max_shared_utilization : max_exclusive_utilization;
-  if (utilization > max_utilization) max_rate_ = std::min(max_rate_, refusal_rate);
-  // Without refusals, the windows that would have raised the rate are not evaluated.
-  if (seconds > to_seconds(max_refusal_delay)) max_rate_ = unlimited_rate;
-  const double min_rate = min_refusal_rate + min_refusal_share * std::max(other_rate, 0.0);
-  max_rate_ = std::clamp(max_rate_ * max_utilization / std::max(utilization, 0.01), min_rate,
-                         unlimited_rate);
+  // The limit follows from this window alone, so it does not grow while it is not reached. A
+  // refusal costs less than the mean request, so neither correction overshoots.
+  const double spare_rate = request_rate * (max_utilization / std::max(utilization, 0.01) - 1);
+  const double min_rate =
+      min_refusal_rate + min_refusal_share * std::max(request_rate - refusal_rate, 0.0);
+  // A long window had no refusals, and says little about the present load.
+  max_rate_ = seconds > to_seconds(max_refusal_delay)
+                  ? unlimited_rate
+                  : std::max(refusal_rate + spare_rate, min_rate);
   for (auto& [client_id, queue] : queues_) {
     queue.max_delay = std::min(queue.max_delay * 11 / 10, max_refusal_delay);
   }
