@@ -26,6 +26,7 @@ Leadership::Leadership(MemberContext& context, Consensus& consensus, LogSet& log
         logs.is_staging());
   context.runtime.get_hybrid_clock().observe_time(get_reservation_end(log_->get_last_position()));
   consensus.observe_reserved_time();
+  context.server.get_admission().record_outage(context.runtime.get_monotonic_time());
   tasks_.spawn(group_commit_.run_loop());
   tasks_.spawn(confirmer_.run_loop());
   tasks_.spawn(append_idle_entries());

@@ -165,6 +165,8 @@ class ReplicaSetClient {
   // whose log ends earlier, so the questions for the primary carry the highest such time.
   void observe_commit_time(HybridTime time) { commit_time_ = std::max(commit_time_, time); }
   CommitEvidence get_commit_evidence() const;
+  // Zero until a member has named its primary.
+  Term get_primary_term() const { return primary_term_; }
   // The newest membership that this client has learned.
   const ReplicaSet& get_replica_set() const { return replica_set_; }
   // Adopts `replica_set` if its version is higher.

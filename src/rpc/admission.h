@@ -4,10 +4,14 @@
 #include <string_view>
 
 #include "base/result.h"
+#include "base/time.h"
 
 namespace waybill::rpc {
 
 inline constexpr std::uint8_t all_percent = 100;
+// For this long after an outage, such as an election, a queue is taken for its backlog and not for
+// an overload. At 85% of the capacity, a backlog drains in six times the outage's duration.
+inline constexpr Duration max_backlog_duration = 3s;
 
 // How a request takes part in its server's admission control. By default it does not.
 struct Admission {

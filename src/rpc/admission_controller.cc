@@ -15,6 +15,11 @@ constexpr Duration min_standing_duration = 500ms;
 constexpr double max_draining_utilization = 0.95;
 // A queue that drains, but has stood for this long, is shed too.
 constexpr Duration max_standing_duration = 2s;
+// Most of an outage's backlog waits for the clients' connections, so the queue keeps one length
+// while that drains. It is shed early only if it is offered more than this share of what it serves,
+// or if it holds more work than arrives during an election.
+constexpr double max_backlog_utilization = 1.25;
+constexpr Duration max_backlog_delay = 500ms;
 // A window counts toward those durations with at most this, so that one pause is no overload.
 constexpr Duration max_counted_window = 150ms;
 // The controller corrects a deviation from target_delay within this time.
@@ -66,11 +71,16 @@ Duration AdmissionController::get_shedding_duration(MonotonicTime now) const {
 
 void AdmissionController::evaluate_window(MonotonicTime now) {
   if (now >= window_end_time_ + expiry_duration) {
-    *this = {};
+    outage_time_ = std::exchange(*this, {}).outage_time_;
     window_end_time_ = now + window_duration;
     return;
   }
   const Duration elapsed = now - window_end_time_ + window_duration;
+  // A gap in busy traffic is a pause or a fence. A series of them is a slow machine.
+  if (elapsed > max_counted_window && rates_.started * to_seconds(elapsed) >= min_standing_count &&
+      now >= outage_time_ + 2 * max_backlog_duration) {
+    record_outage(now);
+  }
   const double weight =
       1 - std::pow(1 - smoothing_weight, to_seconds(elapsed) / to_seconds(window_duration));
   const auto update_rate = [&](double& rate, double count) {
@@ -85,7 +95,7 @@ void AdmissionController::evaluate_window(MonotonicTime now) {
                      : std::chrono::round<Duration>(1.0s * least_queued_count_ / rates_.started) +
                            least_control_delay_;
 
-  if (!is_controlling_ && detect_overload(elapsed)) {
+  if (!is_controlling_ && detect_overload(elapsed, now)) {
     is_controlling_ = true;
     detection_time_ = shedding_time_ = now;
   }
@@ -102,7 +112,7 @@ void AdmissionController::evaluate_window(MonotonicTime now) {
   least_queued_count_ = std::numeric_limits<std::size_t>::max();
 }
 
-bool AdmissionController::detect_overload(Duration elapsed) {
+bool AdmissionController::detect_overload(Duration elapsed, MonotonicTime now) {
   if (least_delay_ <= max_standing_delay || least_queued_count_ < min_standing_count) {
     standing_duration_ = {};
     standing_counts_ = {};
@@ -113,6 +123,10 @@ bool AdmissionController::detect_overload(Duration elapsed) {
     standing_counts_.served += window_counts_.served;
   }
   standing_duration_ += std::min(elapsed, max_counted_window);
+  if (now < outage_time_ + max_backlog_duration && least_delay_ <= max_backlog_delay &&
+      standing_counts_.offered <= max_backlog_utilization * standing_counts_.served) {
+    return false;
+  }
   const bool is_draining =
       standing_counts_.offered <= max_draining_utilization * standing_counts_.served;
   return standing_duration_ >= (is_draining ? max_standing_duration : min_standing_duration);

@@ -13,8 +13,8 @@ namespace waybill::rpc {
 // timer: each window ends at the first call after it. See journal/admission_control.md.
 //
 // A queue is standing if its least delay in each window exceeds max_standing_delay. Shedding begins
-// once that has lasted for half a second in which the queue has not drained, so a burst or the
-// backlog of an election is absorbed by waiting.
+// once that has lasted for half a second in which the queue has not drained, so a burst is absorbed
+// by waiting. The backlog of an outage is absorbed unless it grows.
 class AdmissionController {
  public:
   static constexpr Duration window_duration = 50ms;
@@ -33,6 +33,10 @@ class AdmissionController {
   // `control_delay` is the wait of the control tasks, on which the started requests depend.
   void record_start(Admission admission, std::size_t queued_count, Duration control_delay,
                     MonotonicTime now);
+
+  // Call it when the server starts to serve requests that have been waiting for an election. It
+  // notices other interruptions of its requests by itself.
+  void record_outage(MonotonicTime now) { outage_time_ = now; }
 
   bool is_shedding() const { return share_ < 1; }
   bool is_overdue(Duration delay) const { return is_controlling_ && delay > max_request_delay; }
@@ -55,7 +59,7 @@ class AdmissionController {
     if (now >= window_end_time_) evaluate_window(now);
   }
   void evaluate_window(MonotonicTime now);
-  bool detect_overload(Duration elapsed);
+  bool detect_overload(Duration elapsed, MonotonicTime now);
   void adjust_rate();
 
   MonotonicTime window_end_time_ = MonotonicTime::min();
@@ -69,6 +73,7 @@ class AdmissionController {
   Duration standing_duration_{};
   // Since the standing queue's initial burst.
   Counts standing_counts_;
+  MonotonicTime outage_time_ = MonotonicTime::min();
 
   // Set from the detection of an overload until all requests have been admitted for a while.
   bool is_controlling_ = false;

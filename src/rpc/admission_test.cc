@@ -98,6 +98,7 @@ class AdmissionTest : public testing::TestWithParam<int> {
       const double uniform = static_cast<double>(runtime_.generate_random_below(9999) + 1) / 10'000;
       time += std::chrono::round<Duration>(-std::log(uniform) * request_cost / load);
       if (time > runtime_.get_monotonic_time()) co_await sleep_until(runtime_, time);
+      co_await tasks_.wait_until_below(max_call_count_);
       tasks_.spawn(run_call(callers_[runtime_.generate_random_below(callers_.size())]));
     }
   }
@@ -116,6 +117,8 @@ class AdmissionTest : public testing::TestWithParam<int> {
   Server server_{server_runtime_, {"cluster", "shard0-0", "shard0"}};
   const Peer peer_{"shard0", "server:1"};
   std::deque<Caller> callers_;
+  // Further calls wait in the generator, as they do for a driver's pool.
+  std::size_t max_call_count_ = std::numeric_limits<std::size_t>::max();
   bool shedding_callers_ = true;
   bool is_refusable_ = true;
   Outcomes outcomes_;
@@ -154,6 +157,35 @@ TEST_P(AdmissionTest, BacklogOfAPauseIsAbsorbed) {
   offer_load(0.8, 2s);
   EXPECT_EQ(outcomes_.refusal_count, 0);
   EXPECT_GE(outcomes_.get_p99(), 150ms);
+}
+
+TEST_P(AdmissionTest, BacklogThatWaitsForConnectionsIsAbsorbed) {
+  max_call_count_ = 200;
+  tasks_.spawn(generate_calls(0.84, 6s));
+  world_.run_for(1s);
+  server_runtime_.pause();
+  world_.run_for(220ms);
+  server_runtime_.resume();
+  world_.run_for(5s);
+  EXPECT_EQ(outcomes_.refusal_count, 0);
+}
+
+TEST_P(AdmissionTest, BacklogOfAnElectionIsShedOnlyIfItLastsOrGrows) {
+  max_call_count_ = 200;
+  server_.get_admission().record_outage(server_runtime_.get_monotonic_time());
+  outcomes_ = {};
+  tasks_.spawn(generate_calls(1.5, 10s));
+  world_.run_for(max_backlog_duration - 100ms);
+  EXPECT_EQ(outcomes_.refusal_count, 0);
+  world_.run_for(500ms);
+  EXPECT_GT(outcomes_.refusal_count, 0);
+
+  create_callers(supported_versions);
+  world_.run_for(2s);
+  max_call_count_ = std::numeric_limits<std::size_t>::max();
+  server_.get_admission().record_outage(server_runtime_.get_monotonic_time());
+  offer_load(1.5, 1s);
+  EXPECT_GT(outcomes_.refusal_count, 0);
 }
 
 TEST_P(AdmissionTest, RequestThatIsNotRefusableWaits) {

@@ -124,6 +124,7 @@ class Server final : Call::Owner {
 
   // Of the queue of point requests.
   const AdmissionController& get_admission() const { return admission_; }
+  AdmissionController& get_admission() { return admission_; }
   // Returns the error for a call with Admission::is_refusable that has had no effect.
   Error shed_request();
 

@@ -76,6 +76,13 @@ Duration ShardHealth::select_timeout(const Waiters& waiters, bool is_answering,
 
 ShardHealth::Assessment ShardHealth::assess_stalls(replication::ReplicaSetClient& client,
                                                    MonotonicTime now) {
+  if (const auto term = client.get_primary_term(); term != replication::Term{} && term != term_) {
+    if (std::exchange(term_, term) != replication::Term{})
+      backlog_end_time_ = now + rpc::max_backlog_duration;
+  }
+  // The primary has found its queue to be an overload.
+  if (now < backlog_end_time_ && client.get_admitted_percent(RequestKind::write) < rpc::all_percent)
+    backlog_end_time_ = now;
   Assessment assessment;
   for (const RequestKind kind : replication::request_kinds) {
     Waiters& waiters = get_waiters(kind);
@@ -88,7 +95,10 @@ ShardHealth::Assessment ShardHealth::assess_stalls(replication::ReplicaSetClient
     const Duration delay = now - waiters.progress_time;
     const bool is_answering = kind == RequestKind::write &&
                               client.get_progress_time(RequestKind::read) > now - timeout_ / 2;
-    const Duration timeout = select_timeout(waiters, is_answering, now);
+    const bool is_serving_backlog =
+        now < backlog_end_time_ && waiters.answer_time > now - timeout_ / 2;
+    const Duration timeout =
+        is_serving_backlog ? failover_timeout_ : select_timeout(waiters, is_answering, now);
     const Duration check_delay = is_crowded(waiters) ? check_interval_ : 2 * check_interval_;
     if (delay >= check_delay) client.check_members(kind);
     // A new primary also gets half of the timeout for its first answer.

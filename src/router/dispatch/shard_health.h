@@ -115,6 +115,9 @@ class ShardHealth {
   const Duration failover_timeout_;
   const std::size_t limit_;
   MonotonicTime deferral_end_time_ = MonotonicTime::min();
+  // The last known term, and until when its primary may be serving the backlog of its election.
+  replication::Term term_{};
+  MonotonicTime backlog_end_time_ = MonotonicTime::min();
   std::array<Waiters, replication::request_kinds.size()> waiters_;
   Counter& shed_count_;
 };

@@ -212,6 +212,24 @@ TEST_F(ShardHealthTest, ShardThatKeepsAnsweringLateIsLimitedButNoCallIsAbandoned
   EXPECT_EQ(reply_counts_[success_code] + reply_counts_[overload_code], write_count);
 }
 
+TEST_F(ShardHealthTest, NewPrimaryMayAnswerLateWhileItServesTheBacklogOfItsElection) {
+  stall_writes_of_first_shard();
+  const auto send_writes = [this](Duration write_delay, Duration duration) {
+    for (Duration time{}; time < duration; time += 1ms) {
+      start_clients(retryable_write, 1);
+      cluster_.world.run_for(1ms);
+      cluster_.write_delay = std::min<Duration>(cluster_.write_delay + 1ms, write_delay);
+    }
+  };
+  cluster_.term = 1;
+  send_writes(200ms, 1s);
+  cluster_.term = 2;
+  send_writes(500ms, rpc::max_backlog_duration - 200ms);
+  EXPECT_EQ(reply_counts_[overload_code], 0);
+  send_writes(500ms, 1s);
+  EXPECT_GT(reply_counts_[overload_code], 0);
+}
+
 TEST_F(ShardHealthTest, ShardThatAnswersWithinTheTimeoutIsNotLimited) {
   stall_writes_of_first_shard();
   cluster_.write_delay = 200ms;

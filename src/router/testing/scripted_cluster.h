@@ -93,6 +93,9 @@ class ScriptedCluster {
     return true;
   };
 
+  // Unless it is zero, the shards state that they are the primary of this term.
+  std::uint64_t term = 0;
+
   // Every script runs this long after its request arrived, and write_documents this much later.
   Duration answer_delay{};
   Duration write_delay{};
@@ -164,6 +167,11 @@ class ScriptedCluster {
       std::string_view name, const replication::FindPrimaryRequest& request) {
     co_await sleep_for(runtime, request.wait_ms() * 1ms);
     replication::FindPrimaryReply reply;
+    if (term > 0) {
+      reply.mutable_replica_set()->set_name(std::string(name));
+      reply.set_primary_name(std::string(name));
+      reply.set_term(term);
+    }
     replication::ServiceDelays& delays = *reply.mutable_delays();
     if (has_progress(name, RequestKind::read)) delays.set_read_ms(0);
     if (has_progress(name, RequestKind::write)) delays.set_write_ms(0);
