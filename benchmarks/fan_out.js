@@ -224,7 +224,7 @@ async function measureIdleStreams(cluster, measureJob) {
   // The routers stop watching 10 s after their last stream.
   await sleep(11_000);
   const after = await measureJob();
-  for (const part of ['Routers', 'Primaries'].filter((each) => each in figures)) {
+  for (const part of ['Routers', 'Primaries']) {
     figures[`${part} without streams`] = (before[part] + after[part]) / 2;
   }
   return { ...figures, 'First event ms': delaysMs[0], 'Last event ms': Math.max(...delaysMs) };
@@ -252,7 +252,10 @@ async function measureCluster(cluster, shape, seed) {
 
   const rates = options.rates?.split(',').map(Number) ?? shape.rates;
   if (options['idle-streams']) {
-    return measureIdleStreams(cluster, () => measureRate(startJob, nodes, shape, rates[0]));
+    const parts = ['Routers', 'Primaries'];
+    return measureIdleStreams(cluster, () =>
+      measureRate(startJob, nodes, { ...shape, parts }, rates[0]),
+    );
   }
   /** @type {Record<string, number> | undefined} */
   let result;

@@ -33,7 +33,7 @@ for (const name of options.cases.split(',')) {
   if (!(name in cases)) {
     throw new Error(`--cases has "${name}"; expected ${Object.keys(cases).join(', ')}`);
   }
-  const { shards, routers, cpuCount, selectLimitedNodes, measure } = cases[name];
+  const { shards, routers, cpuCount, selectLimitedNodes, listMeasurements } = cases[name];
   const { flags, connectionCounts } = cases[name];
   const firstCpu = parseInt(options['server-cpus'] ?? '0');
   const layout = {
@@ -66,7 +66,9 @@ for (const name of options.cases.split(',')) {
     for (const binary of binaries) {
       /** @type {import('./overload/cases.js').Recorder} */
       const record = (row, figures) => table.addFigures(`${binary}: ${row}`, figures);
-      await runOnCluster(binary, (cluster) => measure(cluster, capacity, record, loads));
+      for (const measure of listMeasurements(loads)) {
+        await runOnCluster(binary, (cluster) => measure(cluster, capacity, record));
+      }
     }
   }
   console.log(`## ${name}\n\n${table.formatMarkdown()}\n`);

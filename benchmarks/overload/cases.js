@@ -8,6 +8,7 @@ import { createShardedCollection, listRanges, moveRange } from '../../tests/harn
  * @typedef {import('./limited_cluster.js').LimitedCluster} LimitedCluster
  * @typedef {import('../measurement.js').BenchFlags} BenchFlags
  * @typedef {(row: string, figures: Record<string, number>) => void} Recorder
+ * @typedef {(cluster: LimitedCluster, capacity: number, record: Recorder) => Promise<void>} Measurement
  * @typedef {object} Case
  * @property {number} shards
  * @property {number} routers
@@ -15,7 +16,7 @@ import { createShardedCollection, listRanges, moveRange } from '../../tests/harn
  * @property {(cluster: LimitedCluster) => Promise<import('../../tests/harness/cluster.js').NodeStatus[]>} selectLimitedNodes
  * @property {BenchFlags} [flags] Of the load that measures the capacity.
  * @property {number[]} [connectionCounts] Of the closed loops that measure the capacity.
- * @property {(cluster: LimitedCluster, capacity: number, record: Recorder, loads: number[]) => Promise<void>} measure
+ * @property {(loads: number[]) => Measurement[]} listMeasurements Each runs on a new cluster.
  */
 
 // Sends all of the load to shard0, which has the first third of the keys.
@@ -70,41 +71,36 @@ function computeRecoverySeconds(report, startSecond, endSecond) {
 }
 
 /**
- * A cluster's capacity changes with its host's load and with the age of its data, so the goodput is
- * also compared with the closed loops just before and after it.
- * @type {Case['measure']}
+ * A cluster's capacity falls with the age of its data, so each load gets a new cluster, as the
+ * measurement of the capacity does.
+ * @param {number[]} loads Percentages of the capacity.
+ * @returns {Measurement[]}
  */
-async function measureGoodput(limited, capacity, record, loads) {
-  const { connections } = limited.options;
-  let throughputBefore = await limited.measureClosedLoop({ connections: 256 });
-  for (const percent of loads) {
-    for (const timeoutMs of [250, 10_000]) {
-      for (const retryCount of [2, 0]) {
+function listGoodputMeasurements(loads) {
+  return loads.flatMap((percent) =>
+    [250, 10_000].flatMap((timeoutMs) =>
+      [2, 0].map((retryCount) => async (limited, capacity, record) => {
         const report = await limited.runLoad({
-          connections,
+          connections: limited.options.connections,
           rate: (capacity * percent) / 100,
           'timeout-ms': timeoutMs,
           'overload-retries': retryCount,
         });
-        const throughputAfter = await limited.measureClosedLoop({ connections: 256 });
-        const adjacentThroughput = (throughputBefore + throughputAfter) / 2;
-        throughputBefore = throughputAfter;
         const failureCount =
           report.totals.errors - (report.errors_by_code.IngressRequestRateLimitExceeded ?? 0);
         record(`${percent}%, ${timeoutMs} ms, ${retryCount > 0 ? 'back-off' : 'no back-off'}`, {
           'Goodput, % of capacity': (100 * report.operations_per_second) / capacity,
-          'Of adjacent closed loops': (100 * report.operations_per_second) / adjacentThroughput,
           ...(retryCount === 0 && { 'Admitted p99, ms': estimateAdmittedP99Ms(report) }),
           'Failures other than 462': failureCount,
         });
-      }
-    }
-  }
+      }),
+    ),
+  );
 }
 
 /**
  * The overload ends when the limit is lifted.
- * @type {Case['measure']}
+ * @type {Measurement}
  */
 async function measureRecovery(limited, capacity, record) {
   const [overloadSeconds, duration] = [2, 7];
@@ -129,7 +125,7 @@ async function measureRecovery(limited, capacity, record) {
 /**
  * Kills every third router and one member of each replica set, which in every third set is the
  * primary, and starts them again.
- * @type {Case['measure']}
+ * @type {Measurement}
  */
 async function measureThirdKilled(limited, capacity, record) {
   const { cluster, options } = limited;
@@ -162,7 +158,7 @@ async function measureThirdKilled(limited, capacity, record) {
   });
 }
 
-/** @type {Case['measure']} */
+/** @type {Measurement} */
 async function measureNeedlessRefusals(limited, capacity, record) {
   const { cluster, options } = limited;
   const client = await cluster.connect();
@@ -206,7 +202,7 @@ async function measureNeedlessRefusals(limited, capacity, record) {
   });
 }
 
-/** @type {Case['measure']} */
+/** @type {Measurement} */
 async function measureOtherShards(limited, capacity, record) {
   const { cluster, options } = limited;
   const middles = [{ _id: 1 }, { _id: 2 }];
@@ -258,7 +254,7 @@ async function measureOtherShards(limited, capacity, record) {
   }
 }
 
-/** @type {Case['measure']} */
+/** @type {Measurement} */
 async function measureHandOver(limited, capacity, record) {
   const { cluster, options } = limited;
   const initialCount = await cluster.countElections();
@@ -274,7 +270,7 @@ async function measureHandOver(limited, capacity, record) {
   });
 }
 
-/** @type {Case['measure']} */
+/** @type {Measurement} */
 async function measureSharedCpus(limited, capacity, record) {
   const { cluster, options } = limited;
   const initialCount = await limited.countRefusals();
@@ -296,30 +292,35 @@ const slowShardCase = {
   shards: 3,
   selectLimitedNodes: selectFirstShard,
   flags: firstShardFlags,
-  measure: measureOtherShards,
+  listMeasurements: () => [measureOtherShards],
 };
 
 /** @type {Record<string, Case>} */
 export const cases = {
-  shard: { shards: 1, routers: 2, selectLimitedNodes: selectFirstShard, measure: measureGoodput },
+  shard: {
+    shards: 1,
+    routers: 4,
+    selectLimitedNodes: selectFirstShard,
+    listMeasurements: listGoodputMeasurements,
+  },
   recovery: {
     shards: 1,
-    routers: 2,
+    routers: 4,
     selectLimitedNodes: selectFirstShard,
-    measure: measureRecovery,
+    listMeasurements: () => [measureRecovery],
   },
   router: {
     shards: 1,
     routers: 1,
     selectLimitedNodes: async ({ cluster }) => [await cluster.getRouter(0)],
-    measure: measureGoodput,
+    listMeasurements: listGoodputMeasurements,
   },
   needless: {
     shards: 3,
     routers: 2,
     selectLimitedNodes: selectFirstShard,
     flags: firstShardFlags,
-    measure: measureNeedlessRefusals,
+    listMeasurements: () => [measureNeedlessRefusals],
   },
   'slow-shard': { ...slowShardCase, routers: 4 },
   // The slow shard's commands and refusals alone could saturate this router.
@@ -330,7 +331,7 @@ export const cases = {
     selectLimitedNodes: async ({ cluster }) => [await cluster.waitForPrimary('shard0')],
     // Too few for a hand-over, which would raise the capacity.
     connectionCounts: [32],
-    measure: measureHandOver,
+    listMeasurements: () => [measureHandOver],
   },
   'shared-cpus': {
     shards: 15,
@@ -339,7 +340,7 @@ export const cases = {
     selectLimitedNodes: async () => [],
     flags: sharedCpuFlags,
     connectionCounts: [1500, 6000],
-    measure: measureSharedCpus,
+    listMeasurements: () => [measureSharedCpus],
   },
   'full-size': {
     shards: 60,
@@ -347,13 +348,13 @@ export const cases = {
     selectLimitedNodes: async () => [],
     flags: sharedCpuFlags,
     connectionCounts: [4000, 12_000],
-    measure: measureSharedCpus,
+    listMeasurements: () => [measureSharedCpus],
   },
   'third-killed': {
     shards: 3,
     routers: 3,
     selectLimitedNodes: async () => [],
     connectionCounts: [256, 1024],
-    measure: measureThirdKilled,
+    listMeasurements: () => [measureThirdKilled],
   },
 };

@@ -16,6 +16,7 @@ const recoveryMs = 2000;
 export class LimitedCluster {
   /** @type {CpuQuota[]} */
   #quotas = [];
+  #loadEndMs = -Infinity;
 
   /**
    * @param {import('../../tests/harness/cluster.js').Cluster} cluster
@@ -83,7 +84,7 @@ export class LimitedCluster {
   async runLoad(flags, injectFault) {
     const { warmup = 2, duration = Number(this.options.duration) } = flags;
     // The previous run's overload must have ended.
-    await sleep(recoveryMs);
+    await sleep(Math.max(0, this.#loadEndMs + recoveryMs - performance.now()));
     const bench = this.startLoad({ warmup, duration, ...flags });
     await Promise.race([bench.waitUntilRunning(), bench.result]);
     const timer = setTimeout(
@@ -95,6 +96,7 @@ export class LimitedCluster {
       await injectFault();
     }
     await getReport(bench).finally(() => clearTimeout(timer));
+    this.#loadEndMs = performance.now();
     await this.setLimit(Number(this.options.quota));
     return JSON.parse(await readFile(path.join(this.cluster.directory, 'report.json'), 'utf8'));
   }
