@@ -54,10 +54,30 @@ Session::Session(Runtime& runtime, const Options& options, const Uri& uri, std::
 
 void Session::select_router(std::size_t router) {
   router_ = router % uri_.addresses.size();
-  client_.emplace(runtime_, uri_.addresses[router_],
-                  uri_.uses_tls ? Channel::client : Channel::plain);
+  client_ = std::make_unique<wire::Client>(runtime_, uri_.addresses[router_],
+                                           uri_.uses_tls ? Channel::client : Channel::plain);
   const bool is_home = router_ == home_router_ % uri_.addresses.size();
   return_home_time_ = is_home ? no_deadline : runtime_.get_deadline_after(time_away_from_home);
+}
+
+// Like a driver, the sessions spread a failed router's load over all others, and keep their
+// connections to those while it is down.
+void Session::select_next_router(bool is_first_retry) {
+  const std::size_t router_count = uri_.addresses.size();
+  if (substitute_client_) {
+    select_router(substitute_router_);
+    client_ = std::move(substitute_client_);
+  } else if (is_first_retry && router_count > 2) {
+    select_router(router_ + 1 + home_router_ / router_count % (router_count - 1));
+  } else {
+    select_router(router_ + 1);
+  }
+}
+
+void Session::select_home_router() {
+  substitute_router_ = router_;
+  substitute_client_ = std::move(client_);
+  select_router(home_router_);
 }
 
 void Session::advance_time(const Session& other) {
@@ -170,7 +190,7 @@ Task<Result<DocumentView>> Session::run_command(Kind kind, std::string_view data
   command_ = builder_.finish();
   const MonotonicTime start_time = runtime_.get_monotonic_time();
   // A cursor exists only on the router that opened it.
-  if (start_time > return_home_time_ && kind != Kind::get_more) select_router(home_router_);
+  if (start_time > return_home_time_ && kind != Kind::get_more) select_home_router();
   const MonotonicTime deadline =
       start_time +
       (kind == Kind::administration ? administration_timeout : options_.timeout_ms * Duration(1ms));
@@ -179,6 +199,7 @@ Task<Result<DocumentView>> Session::run_command(Kind kind, std::string_view data
     Status status;
     if (!client_->is_open()) status = co_await run_handshake(deadline);
     if (status.ok()) {
+      substitute_client_.reset();
       Result<DocumentView> reply =
           parse_reply(co_await client_->run_command(command_, deadline, sequence), kind);
       if (reply.ok()) co_return reply;
@@ -202,7 +223,7 @@ Task<Result<DocumentView>> Session::run_command(Kind kind, std::string_view data
       if (retry_time >= deadline) co_return std::move(status).error();
       co_await sleep_until(runtime_, retry_time);
     } else {
-      select_router(router_ + 1);
+      select_next_router(retry_count == 0);
       if (retry_count > 0) co_await sleep_for(runtime_, retry_interval * std::min(retry_count, 10));
     }
     ++retry_counts_.attempt_count;

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
+#include <memory>
 #include <string>
 
 #include "bench/options.h"
@@ -43,6 +43,8 @@ class Session {
 
   void append_common_fields(Kind kind, std::string_view database);
   void select_router(std::size_t router);
+  void select_next_router(bool is_first_retry);
+  void select_home_router();
   Task<Status> run_handshake(MonotonicTime deadline);
   Task<Status> authenticate(MonotonicTime deadline);
   // Sends a SASL command whose other fields are in `command`. Returns the reply.
@@ -57,7 +59,10 @@ class Session {
   std::size_t home_router_;
   std::size_t router_ = 0;
   MonotonicTime return_home_time_ = no_deadline;
-  std::optional<wire::Client> client_;
+  std::unique_ptr<wire::Client> client_;
+  // The connection to another router, while a command tries the home router again.
+  std::unique_ptr<wire::Client> substitute_client_;
+  std::size_t substitute_router_ = 0;
   std::string id_;
   std::int64_t transaction_number_ = 0;
   std::uint64_t operation_time_ = 0;
