@@ -305,9 +305,9 @@ measure_latencies() {
   "$script_directory/echo.js" measure --member-host-count ${#member_hosts[@]} \
     --start "$start_time" --duration "$duration" "${own_hosts[@]}" >"$output_prefix.echo" &
   rm -f "$DIRECTORY/report.json"
-  # The connections cover a stall of about 100 ms of every shard.
+  # The connections cover a mean latency of about 200 ms.
   run_generator "$@" --threads 2 --skip-load --skip-verification \
-    --rate $rate "${rate_flags[@]}" --connections $((rate * 8 / 75)) \
+    --rate $rate "${rate_flags[@]}" --connections $((rate * 16 / 75)) \
     --max-key-share 0.005 --overload-retries 2 --warmup $warmup_seconds --duration "$duration" \
     --start-unix-ms $((start_time - warmup_seconds))000 --report-interval 1 --omit-shard-intervals \
     --output "$DIRECTORY/report.json" >"$output_prefix.txt" 2>&1 || status=$?
