@@ -336,7 +336,7 @@ run_measurement() {
   else
     measure_usage >"$output_prefix.usage" &
     usage_pid=$!
-    inject_faults <"$schedule" >"$output_prefix.faults" 2>&1
+    inject_faults <"$schedule" >>"$output_prefix.faults" 2>&1
     sleep_until $((start_time + duration + 1))
     wait "$usage_pid"
   fi

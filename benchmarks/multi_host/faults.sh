@@ -16,8 +16,8 @@
 #   overload            the generators offer TARGET times their rate
 #   backup, mongorestore  run on TOOL_HOST, and are ended after the duration
 #   power-loss          only names a period; cut the power of TARGET, "primary" for one primary's
-#                       host or "all" for every member's, by other means, and then run `start`.
-#                       If the host does not reboot, first empty its marker_directory.
+#                       host or "all" for every member's, by other means. Then repeat `start` and
+#                       `run` there. If the host does not reboot, first empty its marker_directory.
 #   none                only names a period. One at offset 0 is the run's baseline.
 #   end                 its offset is the length of the run
 #
@@ -215,6 +215,8 @@ inject_faults() {
   while read -r offset seconds fault target; do
     [[ $offset == [0-9]* ]] || continue
     fault_time=$((start_time + offset))
+    # A host that has lost its power resumes the schedule.
+    ((fault_time > EPOCHSECONDS)) || continue
     repair_time=$((fault_time + seconds))
     sleep_until $((fault_time - target_lookup_seconds))
     case $fault in
