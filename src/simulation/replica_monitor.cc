@@ -75,6 +75,9 @@ bool ReplicaMonitor::has_converged(const std::string& set_name) {
   const replication::MemberStatus status = primary->get_status();
   return std::ranges::all_of(status.replica_set().members(), [&](const replication::Member& entry) {
     Process& member = cluster_.get_process(entry.name());
+    // A spare that has lost its disk gets no assignment to a shard that has been removed.
+    if (member.is_running() && !member.is_running_member())
+      return recorder_.get_removed_shards().contains(set_name);
     return member.is_serving() && member.get_status().applied_index() == status.last_index() &&
            member.can_read_store();
   });
