@@ -298,6 +298,49 @@ What had to change for that size:
 | The capacity is unknown beforehand, and measuring it would take another run | `--rate-step` offers 1.5, 2.25 and 3 times the peak in one run |
 | The simulated power cut leaves tmpfs intact, so members would take it for a restart of the process | The markers are deleted before the start |
 
+### The first run
+
+Commit 022c9dc, on 184 machines with 822 cores, for 325 core-hours. **No answer was wrong and no write was lost**: 39.4 million shipments were verified after all faults. **Every other target was missed.**
+
+| Measure | Result |
+|---|---|
+| Ten minutes without a fault | 742,785 of 750,000 operations/s. 4.3 million requests were refused, and 8 primaries handed over as `primary_slow`. |
+| p50 / p99 of an echo, a read and a write | 13 / 97, 46 / 836 and 51 / 967 ms |
+| Server cores | 103.6: routers 42.9, primaries 37.6, followers 22.9 |
+| A killed, paused or cut-off primary, twice each | 993 and 1,159; 853 and 720; 1,223 and 1,657 ms. Five of the six elections took 0.22 to 0.30 s. |
+| Cut from the routers; a frozen disk; a destroyed host; a host's power | 1,196; 362; 1,243; 969 ms |
+| A zone | 3.7 s, 720,000 refusals in a minute, and no spare used |
+| A collection dropped and recreated three times | Correct |
+| 1.5, 2.25 and 3 times the peak | 0.99, 0.97 and 1.08 million operations/s. The generators' connections were exhausted, so this is a lower bound of the capacity. |
+
+**Primaries shared hosts.** 15 of the 60 hosts had no primary, and others had two or three. The shards that refused requests came in the groups that share three hosts: 12 and 32; 16, 36 and 56; 9, 29 and 49.
+The fastest shards had a median read of 23 to 28 ms, and the slowest six, all in those groups, 89 to 120.
+
+The cause was in `plan_domain_moves`. It dropped any chain of transfers that made the zones less even. With one member of each set in each zone, every transfer changes zones, so once the zones were even it
+could do nothing. The quarter had no named zones, and the tests had no case in which all moves cross zones. A unit test with this layout and random elections gave the same 45 hosts at its first seed.
+
+| Option | Verdict |
+|---|---|
+| Allow the zones to become uneven by one, and let the next plan repair that | The two steps can undo each other for ever |
+| Search for a negative cycle in a flow network with convex costs | Complete, but the first cycle found need not have the fewest transfers, and each shard may move only once in 30 s |
+| **Let a chain continue from another host of the same zone**, if that host has more primaries | Chosen. All of 100 random starts reach 60 hosts in at most 40 transfers, and a returned zone takes exactly 20. |
+
+**Slow hosts** lost 30 to 44% of their CPU time to the hypervisor, and their primaries shed requests for minutes before they handed over. [admission_control.md](admission_control.md) covers that mechanism.
+
+**Three generators of 40 had a backlog** of seconds, which sets the p99; the others had 260 to 500 ms. Their 2,000 connections covered a mean latency of only 107 ms, and their hosts were three quarters busy. They now have twice the connections and a fourth core.
+
+**Spares were slow.** The destroyed host had three members of 0.7 GB. A rebuild copies from the primary, although the other follower's loop was 90% idle.
+
+- One copy took 45 s. That is 16 MB/s, half of the lowest I/O budget. The other two came from one host with two or three primaries, ran at about 5 MB/s by the spare's free space, and had not ended after 114 s.
+- The finished spare was not promoted in the next 68 s, all of them in the overload and its backlog, when commits took 100 to 500 ms. A promotion requires that each follower was heard within 100 ms, and that the
+  learner is within 200 ms of the commit index. That this prevented it is inferred, not reproduced.
+- Copying from a follower is the obvious remedy. But only the source keeps its log for the learner, which pulls from the primary, so it is not a change of one line, and I did not make it.
+
+The last fault, a power cut of all members, therefore hit three sets with one dead member and two rebooted ones. As documented, they waited for `trust-disk`. The config service waited for them too.
+After that command, every shipment was verified. The schedule now cuts the power before it destroys a host, so that the two faults are measured separately.
+
+One mistake was caught only by a trial with a synthetic report: jq 1.6's `|=` is quadratic in an object's keys, and took 133 s for one generator's report. A script in Node takes 0.5 s.
+
 ## Not tried
 
 - Any later commit at 60 shards. [failover_backlog.md](failover_backlog.md) continues this work.

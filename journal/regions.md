@@ -41,3 +41,18 @@ The ranges are in the collection's record, so a rename, a drop and a backup carr
 | Six members destroyed in turn, then every node restarted | A replacement took at most 5.6 s, of which 3 s are the timeout. The longest request took 1.6 s. No router logged one above 0.6 s, so we attribute it to the generator's reconnections to a restarted router. |
 | The zone with every primary lost for 20 s | The longest request took 290 ms, the zone caught up in 3.1 s, and no spare was used. The p99 targets were missed before the loss too, so this run says nothing about them. |
 | The region lost | The two shards lost 31 and 42 entries. Promoting the three sets took 10 s. |
+
+### Why a read across zones takes 10 ms
+
+The read p99 exceeded its target even before the zone's loss. With every primary in a zone without routers, a read crosses zones up to three times: from the client to the router, on to the primary, and to a follower
+for the quorum. Pacing adds its ticks to that. Two alternating runs each, at 6,000 operations/s on four CPUs of an overloaded host, where only the medians are usable:
+
+| Round trip between zones | `pacing_period_ms` | Read p50, ms | Write p50, ms |
+|---|---|---|---|
+| 1 ms | 3 | 9.1, 8.7 | 15.9, 15.2 |
+| 1 ms | 0 | 5.2, 5.4 | 5.4, 5.4 |
+| 0 | 3 | 5.6, 5.7 | 12.4, 12.3 |
+| 0 | 0 | 2.5, 3.6 | 3.7, 4.7 |
+
+So the links take about 3 ms of a read, pacing about 3 ms, and the work and the benchmark's packet forwarders, which used half a core, the rest. No queue is involved. Later runs with periods of 1.5 and 1 ms
+had medians of 7.6 to 9.2 ms, and so showed little gain, but they did not alternate with these.
