@@ -281,3 +281,58 @@ fails if it has no commit, move, backup or duplicate key error to check. `spares
 | Catalog commands take effect at most once; catalog witnesses; recoveries with consent | The simulator's `catalog`, `tests/regressions/identity` |
 | Wrong and stopped clocks, corrupt and full disks, resumed index builds | `faults.test.js` |
 | The time limits of retries and transactions, TTL | `tests/regressions/expiry`, the simulator |
+
+### Results
+
+Each run had four CPUs of a busy host, and its disks in memory. The full ones took 4 min 10 s to 4 min 22 s. "Operations" are those of the Node recorder.
+
+| Commit | Seed, settings | Faults, s | Operations | Commits of several documents | Failed commits that another router answered | Global look-ups | Result |
+|---|---|---|---|---|---|---|---|
+| 3d34acb1 | 1 | 30 | 39,258 | 2,128 | 23 | 4,145 | Passed |
+| 3d34acb1 | 2 | 110 | 58,548 | 3,929 | 51 | 7,838 | **Failed** `point_in_time_restore`: the third bug below |
+| 3d34acb1 | 3, caches of 8 MiB, `snapshot_broadcast_shard_count=1` | 150 | 74,016 | 4,926 | 62 | 8,383 | Passed |
+| bf190524 | 4, I/O threads always | 150 | 73,339 | 3,883 | 56 | 7,864 | Passed |
+| b9cf5ede | 5, caches of 8 MiB | 150 | 73,702 | 4,871 | 62 | 9,268 | Passed |
+
+One run of 60 s used a server with six deliberate bugs at once. The last column is by reasoning, since they were not run apart. `transaction_roll_forward` and `long_documents` reported nothing in it, so only damaged
+histories have shown that they can fail.
+
+| Bug | Reported by |
+|---|---|
+| `snapshot_ignores_prepared` | `snapshot_isolation` |
+| The coordinator tells a client that a logged commit was aborted | `repeated_commits` |
+| `stream_passes_prepared` | `transaction_stream` |
+| A backup applies the undecided prepares in place of the committed ones | `transaction_backup` |
+| `entry_released_despite_claim`, `entry_removal_ignores_version` | `global_lookups`, `unique_values`, `duplicate_key_errors`, `verified_indexes` |
+
+### Bugs of 3d34acb1
+
+The random faults found one. The others came from reading the code, and each script's control passed. All are fixed, and the same scripts then passed.
+
+| Bug | Script in `tests/regressions` |
+|---|---|
+| After all three config members were replaced, or a region was promoted, writes to a global index failed until the shards were restarted | `operations/shards_lose_replaced_config_service.py` |
+| Old config disks were confirmed by a removed shard, so a read missed an acknowledged insert | `identity/old_config_disks_undo_shard_removal.py` |
+| A roll-forward to just before a drop silently lacked that collection, if the backup had begun during the drop | `streams/roll_forward_omits_collection_before_drop.py` |
+| After `accept-loss`, look-ups missed documents while the config service did not reach an index shard | `transactions/global_index_misses_rolled_back_value.py` |
+| A valid ordered batch in a transaction failed with a duplicate key | `transactions/ordered_batch_ignores_global_unique_order.py` |
+| A session's follower read went backward after a global look-up | `transactions/global_lookup_on_follower_goes_backward.py` |
+| `collMod` accepted an entry collection | None; `tests/cluster/global_indexes.test.js` has the check |
+
+Most are where a global index meets an older mechanism. Reading the later commits also showed that 1827205f and 0ca9eda3 had reverted ten others together with their tests, so no test failed. b9cf5ede restored them.
+
+### Suspicions that were wrong
+
+These ran once on real processes, with scripts that were not kept.
+
+| Suspicion | Test |
+|---|---|
+| Some read path ignores a transaction that is committed but not yet applied | A partition held a participant prepared, also through its failover. About 75 query shapes on primaries, on causal followers and in snapshots waited or were right. Backups held the commit. |
+| The newer index types do not see a snapshot, or a transaction's own writes | The same shapes, compared before and after the writes |
+| Late commits can exceed a reply's limit | Three concurrent commits of 30 MB reached a stream and a roll-forward |
+| A global index differs from a scan on unusual values | 10,000 random commands beside an unindexed copy |
+| A global index does not survive a procedure | Renames, roll-forwards, `recover-config`, `reset-shard`, `removeShard`, two losses at once, a replacement of all of a shard's members |
+| The queue of paced writes, paced I/O threads or compressed moves lose a write | Three checked loads of about a minute, under kills, pauses and power losses; 690,000 operations |
+| Bulk work makes `MissLimit` refuse every point read | Four connections of batches on a slow disk: no read was refused |
+| A group on the shard key is split by a move | 480 pipelines during 880 moves |
+| A deposited marker can be withdrawn twice | 30 reboots with old disks, second withdrawals and paused holders: the set served the last write or waited |
