@@ -172,8 +172,8 @@ class FaultRun {
                std::ranges::count(status.damaged_tail_member_names(), other) == 0;
       };
       if (std::ranges::count_if(status.lost_member_names(), is_lost) <= 1 &&
-          !status.lost_member_names().empty() && status.lost_index() == 0 &&
-          !status.lacks_witnessed_entry()) {
+          status.lost_member_names_size() > status.damaged_tail_member_names_size() &&
+          status.lost_index() == 0 && !status.lacks_witnessed_entry()) {
         set_.elect_with_consent();
       }
     }

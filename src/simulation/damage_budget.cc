@@ -19,6 +19,11 @@ bool DamageBudget::reserve_set(const std::string& set_name) {
   return damaged_member_by_set_.try_emplace(set_name, nullptr).second;
 }
 
+void DamageBudget::add_corrupt_byte(Process& process, std::string path, std::uint64_t offset) {
+  const char value = process.get_host().disk.find_inode(path)->content.at(offset);
+  corrupt_bytes_[&process].push_back({std::move(path), offset, value});
+}
+
 // A founding member's disk is empty until that member first recovers.
 bool DamageBudget::has_unfilled_peer(const Process& process) {
   const std::vector<Process*> members = cluster_.get_members(process.get_set_name());
@@ -45,6 +50,12 @@ bool DamageBudget::is_repaired(Process& member) {
   if (!member.is_serving() || !member.get_host().disk.get_faults().unreadable_directory.empty()) {
     return false;
   }
+  std::vector<CorruptByte>& bytes = corrupt_bytes_[&member];
+  std::erase_if(bytes, [&](const CorruptByte& byte) {
+    const auto file = member.get_host().disk.find_inode(byte.path);
+    return !file || byte.offset >= file->content.size() || file->content[byte.offset] != byte.value;
+  });
+  if (!bytes.empty()) return false;
   const Process* primary = cluster_.find_primary(member.get_set_name());
   if (primary == nullptr) return false;
   const replication::MemberStatus status = member.get_status();

@@ -19,6 +19,9 @@ class DamageBudget {
   bool reserve_member(Process& process);
   // Counts every disk of the set as damaged for good. Returns false if one is damaged already.
   bool reserve_set(const std::string& set_name);
+  // The member stays damaged while its disk has the present byte at `offset` of `path`. A byte of
+  // obsolete data fails no read, but fails every checkpoint.
+  void add_corrupt_byte(Process& process, std::string path, std::uint64_t offset);
   bool has_one_damaged_member(const std::string& set_name) const {
     const auto found = damaged_member_by_set_.find(set_name);
     return found != damaged_member_by_set_.end() && found->second != nullptr;
@@ -27,11 +30,18 @@ class DamageBudget {
   void release_repaired_members();
 
  private:
+  struct CorruptByte {
+    std::string path;
+    std::uint64_t offset = 0;
+    char value = 0;
+  };
+
   bool has_unfilled_peer(const Process& process);
   bool is_repaired(Process& member);
 
   Cluster& cluster_;
   std::set<const Process*> served_members_;
+  std::map<const Process*, std::vector<CorruptByte>> corrupt_bytes_;
   // Null stands for every member.
   std::map<std::string, Process*> damaged_member_by_set_;
 };

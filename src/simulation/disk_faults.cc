@@ -102,6 +102,7 @@ Task<> FaultInjector::corrupt_disk(Process& target) {
     target.get_host().disk.corrupt_byte(path, offset);
     if (path.starts_with(store_directory)) {
       corrupted_store_nodes_.insert(target.get_name());
+      damage_budget_.add_corrupt_byte(target, path, offset);
       disk_errors_.add_damaged_store(target);
     } else {
       corrupted_log_nodes_.insert(target.get_name());
