@@ -90,6 +90,7 @@ After `accept-loss` the documents are already stored, so no refusal can keep bot
 - In the simulator, and independently on real processes, a transaction that handed a key over got `DuplicateKey` after its first shard had aborted it. The check now answers "pending" on a participant that lacks the transaction.
   The first fix missed the case in which a move had caused the abort, so that the new owner was no participant: 4 of 350 seeds.
   The second missed a range that had arrived but whose entry was not applied yet: 1 of 4,000 seeds.
+- A transaction's look-up missed its own write after the participant had aborted it and the entry had been removed: 1 of 3,000 seeds. The commit failed, but the read had succeeded. Such a look-up now checks every participant, which costs a round trip.
 - `verifyGlobalIndex` took the router's limit for a wait in the shard's queue, a few milliseconds in some seeds, as the deadline of a whole batch, and never finished: 2 of 4,000 seeds.
 - A tester (a model) found that a rebuild accepted duplicates without a trace. They are now logged and alerted.
 - The same tester found that a transaction ran one batch on its shards concurrently, so a statement could miss that an earlier one had released a unique key. The router may not know the index, so the shards refuse

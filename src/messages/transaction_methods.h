@@ -30,6 +30,8 @@ inline constexpr rpc::Method<SnapshotScanRequest, ScanReply> scan_documents{
     542, WorkClass::point, rpc::Cancellation::at_any_time};
 inline constexpr rpc::Method<CheckAbsentNameRequest, TransactionAcknowledgement> check_absent_name{
     543};
+// Fails if the transaction has ended on the participant.
+inline constexpr rpc::Method<SnapshotContext, TransactionAcknowledgement> check_participant{584};
 inline constexpr rpc::Method<TransactionWriteRequest, TransactionWriteReply> write_documents{
     544, WorkClass::point, rpc::Cancellation::at_any_time};
 inline constexpr rpc::Method<CommitTransactionRequest, Decision> commit_transaction{545};

@@ -6,6 +6,7 @@
 #include "router/evaluation.h"
 #include "router/global_index/index_cache.h"
 #include "router/global_index/lookup_plan.h"
+#include "router/transaction/snapshot_calls.h"
 #include "router/transaction/transaction.h"
 
 namespace waybill::router {
@@ -125,8 +126,10 @@ class Lookup {
                                                                              : PassKind::first));
     if (transaction != nullptr) {
       if (transaction->participants.empty()) co_return pass;
-      // The entries of the transaction's own writes are later than its snapshot, and stay.
+      // The entries of the transaction's own writes are later than its snapshot. They stay until
+      // their participant aborts it, which the statement may not otherwise notice.
       CO_ASSIGN_OR_RETURN(Pass latest, co_await read_pass(PassKind::latest));
+      CO_RETURN_IF_ERROR(co_await check_participants(context_));
       if (!pass.last_entry_key.empty() || !latest.last_entry_key.empty()) co_return std::nullopt;
       std::ranges::move(latest.document_keys, std::back_inserter(pass.document_keys));
       sort_keys(pass.document_keys);

@@ -156,4 +156,23 @@ Task<Status> check_absent_in_snapshot(Context& context, std::string_view collect
   co_return Status();
 }
 
+Task<Status> check_participants(Context& context) {
+  const Transaction& transaction = *context.transaction;
+  std::vector<messages::SnapshotContext> requests(transaction.participants.size());
+  std::vector<Task<Result<messages::TransactionAcknowledgement>>> calls;
+  calls.reserve(requests.size());
+  for (const messages::Participant& participant : transaction.participants) {
+    messages::SnapshotContext& request = requests[calls.size()];
+    request.set_transaction_id(transaction.id);
+    request.set_participant_term(participant.term());
+    const ShardState& state =
+        *context.services.shards.find_shard(ShardId{participant.shard().id()});
+    calls.push_back(state.client->call_primary_idempotent(methods::check_participant, request,
+                                                          context.get_deadline()));
+  }
+  for (const auto& reply : co_await when_all(context.services.runtime, std::move(calls)))
+    CO_RETURN_IF_ERROR(reply);
+  co_return Status();
+}
+
 }  // namespace waybill::router

@@ -43,4 +43,7 @@ Task<Result<messages::ScanReply>> read_snapshot(Context& context, Dispatcher& di
 // For a name that has no collection now. Fails unless it had none at the snapshot's time.
 Task<Status> check_absent_in_snapshot(Context& context, std::string_view collection_name);
 
+// Fails if a shard on which the transaction has written has aborted it.
+Task<Status> check_participants(Context& context);
+
 }  // namespace waybill::router

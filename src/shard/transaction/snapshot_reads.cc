@@ -44,6 +44,14 @@ Task<Status> check_absent_name(TransactionContext& context,
   co_return context.history.check_absent_name(HybridTime{request.snapshot_time()}, request.name());
 }
 
+Task<Status> check_participant(TransactionContext& context,
+                               const messages::SnapshotContext& snapshot) {
+  CO_RETURN_IF_ERROR(
+      co_await open_snapshot(context, messages::OpenSnapshotRequest::default_instance()));
+  CO_RETURN_IF_ERROR(context.transactions.open_transaction(snapshot));
+  co_return Status();
+}
+
 Task<Result<rpc::SharedReply<messages::GetReply>>> get_snapshot_documents(
     TransactionContext& context, messages::SnapshotGetRequest& request) {
   const auto read =

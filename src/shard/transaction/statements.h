@@ -12,6 +12,9 @@ Task<Result<messages::OpenSnapshotReply>> open_snapshot(
 Task<Status> check_absent_name(TransactionContext& context,
                                const messages::CheckAbsentNameRequest& request);
 
+Task<Status> check_participant(TransactionContext& context,
+                               const messages::SnapshotContext& snapshot);
+
 Task<Result<rpc::SharedReply<messages::GetReply>>> get_snapshot_documents(
     TransactionContext& context, messages::SnapshotGetRequest& request);
 

@@ -67,6 +67,9 @@ void TransactionService::register_handlers(rpc::Server& server) {
   server.register_handler(methods::check_absent_name, [this](auto&& request) {
     return acknowledge(check_absent_name(context_, request));
   });
+  server.register_handler(methods::check_participant, [this](auto&& request) {
+    return acknowledge(check_participant(context_, request));
+  });
   server.register_handler(methods::get_documents, [this](auto&& request) {
     return this->serve_statement(request.read(), get_snapshot_documents(context_, request));
   });

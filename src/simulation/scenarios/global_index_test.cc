@@ -8,6 +8,7 @@
 #include "document/key_encoding.h"
 #include "messages/global_index_methods.h"
 #include "simulation/scenarios/scenario.h"
+#include "simulation/transactions/transaction_client.h"
 
 namespace waybill::simulation {
 namespace {
@@ -131,6 +132,19 @@ TEST_F(GlobalIndexScenario, ASweepRemovesTheEntryOfAWriteThatAFailoverEnded) {
   world_.run_for(10s);
   EXPECT_THAT(find_ids(7), IsEmpty());
   EXPECT_EQ(count_entries(), 0);
+}
+
+TEST_F(GlobalIndexScenario, ALookupFailsRatherThanMissesAWriteThatAParticipantHasAborted) {
+  TransactionClient client(cluster_, recorder_, {}, "depot");
+  client.start_transaction(0);
+  ASSERT_TRUE(is_success(run_task(
+      client.run_statement("'insert': 'parcels', 'documents': [{'_id': 101, 'code': 7}]"))));
+  Process& primary = wait_for_primary("shard1");
+  primary.kill();
+  world_.run_for(10s);
+  ASSERT_EQ(count_entries(), 0);
+  EXPECT_THAT(run_task(client.run_statement("'find': 'parcels', 'filter': {'code': 7}")).reply,
+              HasSubstr("TransientTransactionError"));
 }
 
 TEST_F(GlobalIndexScenario, AnIndexShardThatHasLostEntriesRefusesUniqueKeysUntilTheRebuild) {
