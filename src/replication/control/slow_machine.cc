@@ -1,6 +1,7 @@
 #include "replication/control/slow_machine.h"
 
 #include <algorithm>
+#include <limits>
 #include <vector>
 
 #include "replication/control/leadership_transfer.h"
@@ -14,12 +15,10 @@ constexpr Duration measurement_duration = 100ms;
 constexpr Duration slice_duration = 5ms;
 constexpr Duration measurement_timeout = 1s;
 constexpr Duration min_shedding_duration = 1s;
-// The primary's own measurement delays its requests.
-constexpr Duration comparison_interval = 30s;
 constexpr Duration transfer_retry_delay = 2s;
-constexpr double min_speed_ratio = 1.5;
-// On a host that withholds CPU time from all members, their speeds differ only by chance.
-constexpr double min_availability = 0.75;
+// On a host that withholds CPU time from all members, their speeds differ only by chance. A
+// sibling hardware thread alone can take a third.
+constexpr double min_availability = 0.6;
 constexpr std::uint64_t step_work_unit_count = 10;
 
 // Takes about step_work_unit_count microseconds.
@@ -56,10 +55,9 @@ Task<Result<CpuSpeed>> measure_cpu_speed(Runtime& runtime) {
 void SlowMachineCheck::observe_progress(const std::shared_ptr<Leadership>& leadership) {
   const MonotonicTime now = context_.runtime.get_scheduler().get_recent_time();
   if (context_.server.get_admission().get_shedding_duration(now) < min_shedding_duration ||
-      now < next_comparison_time_ || !leadership->is_settled()) {
+      !leadership->is_settled() || !policy_.observe_shedding(now)) {
     return;
   }
-  next_comparison_time_ = now + comparison_interval;
   tasks_.spawn(compare_machines(leadership), WorkClass::control);
 }
 
@@ -67,6 +65,8 @@ Task<> SlowMachineCheck::compare_machines(std::shared_ptr<Leadership> leadership
   Runtime& runtime = context_.runtime;
   Consensus& consensus = leadership->get_consensus();
   if (!leadership->is_settled()) co_return;
+  const MonotonicTime start_time = runtime.get_monotonic_time();
+  const Duration initial_run_queue_time = runtime.get_run_queue_time();
   std::vector<rpc::Peer> followers;
   for (const FollowerProgress& follower : consensus.get_core().find_primary_role()->followers) {
     if (follower.is_voter && !follower.is_recovering)
@@ -74,32 +74,49 @@ Task<> SlowMachineCheck::compare_machines(std::shared_ptr<Leadership> leadership
   }
   std::string successor_name;
   double successor_speed = 0;
+  double max_availability = 0;
   for (const rpc::Peer& follower : followers) {
     const Empty request;
     const Result<CpuSpeed> speed = co_await consensus.get_control_client().call(
         measure_cpu_speed_method, follower, request,
         runtime.get_deadline_after(measurement_timeout));
+    if (speed.ok()) max_availability = std::max(max_availability, speed->availability());
     if (speed.ok() && speed->availability() >= min_availability &&
         speed->steps_per_second() > successor_speed) {
       successor_name = follower.name;
       successor_speed = speed->steps_per_second();
     }
   }
-  if (successor_name.empty()) co_return;
+  if (successor_name.empty()) {
+    WAYBILL_LOG(runtime, info, "machines_compared",
+                "no follower has the CPU time to take over: availability={:.2f}", max_availability);
+    co_return;
+  }
+  const MonotonicTime now = runtime.get_monotonic_time();
+  const double run_queue_share = to_seconds(runtime.get_run_queue_time() - initial_run_queue_time) /
+                                 to_seconds(std::max(now - start_time, measurement_duration));
+  const double min_speed_ratio = policy_.get_min_speed_ratio(run_queue_share, now);
   // One measurement may meet a brief pause.
-  double own_speed = 0;
+  double speed_ratio = std::numeric_limits<double>::max();
   for (int count = 0; count < 2; ++count) {
-    own_speed = std::max(own_speed, (co_await measure_cpu_speed(runtime))->steps_per_second());
-    if (successor_speed < min_speed_ratio * own_speed || !leadership->is_settled()) co_return;
+    const double own_speed = (co_await measure_cpu_speed(runtime))->steps_per_second();
+    speed_ratio = std::min(speed_ratio, successor_speed / own_speed);
+    if (!leadership->is_settled()) co_return;
+    if (speed_ratio >= min_speed_ratio) continue;
+    WAYBILL_LOG(runtime, info, "machines_compared",
+                "follower={} speed_ratio={:.2f} min_speed_ratio={} run_queue_share={:.2f}",
+                successor_name, speed_ratio, min_speed_ratio, run_queue_share);
+    co_return;
   }
   WAYBILL_PROBE(runtime, "slow_primary_handed_over");
   WAYBILL_LOG(runtime, warning, "primary_slow",
-              "it sheds requests, and {} computes {:.1f} times as fast; handing over",
-              successor_name, successor_speed / own_speed);
+              "it sheds requests and waits for a CPU {:.0f}% of the time, and {} computes {:.1f} "
+              "times as fast; handing over",
+              100 * run_queue_share, successor_name, speed_ratio);
   const Status status = co_await transfer_to_follower(leadership, successor_name);
-  if (status.ok()) co_return;
+  if (status.ok()) co_return policy_.record_hand_over(speed_ratio, now);
   WAYBILL_LOG(runtime, warning, "transfer_failed", "{}", status.error().message);
-  next_comparison_time_ = runtime.get_deadline_after(transfer_retry_delay);
+  policy_.schedule_comparison(runtime.get_deadline_after(transfer_retry_delay));
 }
 
 }  // namespace waybill::replication

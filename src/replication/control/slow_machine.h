@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "replication/administration.pb.h"
+#include "replication/control/hand_over_policy.h"
 #include "replication/cpu_speed.pb.h"
 #include "replication/leadership.h"
 
@@ -23,14 +24,14 @@ class SlowMachineCheck {
   explicit SlowMachineCheck(MemberContext& context) : context_(context), tasks_(context.runtime) {}
 
   // Call it whenever the primary makes progress. After a second of shedding, and then rarely, it
-  // starts a comparison, which ends with a transfer if a follower is much faster.
+  // starts a comparison, which ends with a transfer if HandOverPolicy accepts a follower's speed.
   void observe_progress(const std::shared_ptr<Leadership>& leadership);
 
  private:
   Task<> compare_machines(std::shared_ptr<Leadership> leadership);
 
   MemberContext& context_;
-  MonotonicTime next_comparison_time_ = MonotonicTime::min();
+  HandOverPolicy policy_;
   TaskGroup tasks_;
 };
 
