@@ -11,6 +11,8 @@ class HandOverPolicy {
  public:
   // Call it while the primary sheds requests. Returns true if a comparison is due.
   bool observe_shedding(MonotonicTime now);
+  // The least CpuSpeed::availability of a successor.
+  double get_min_availability(MonotonicTime now) const;
   // `run_queue_share` is the share of the time in which the primary's loop has waited for a CPU.
   double get_min_speed_ratio(double run_queue_share, MonotonicTime now) const;
   // `speed_ratio` is the successor's speed over the primary's.
@@ -18,6 +20,9 @@ class HandOverPolicy {
   void schedule_comparison(MonotonicTime time) { next_comparison_time_ = time; }
 
  private:
+  // The overload's duration, divided by the back-off.
+  Duration get_scaled_duration(MonotonicTime now) const;
+
   MonotonicTime overload_start_time_;
   MonotonicTime shedding_time_ = MonotonicTime::min();
   MonotonicTime next_comparison_time_ = MonotonicTime::min();

@@ -12,7 +12,7 @@ class HandOverPolicyTest : public testing::Test {
                                 Duration shedding_interval = 1s) {
     const MonotonicTime start_time = now_;
     for (; now_ - start_time < 60min; now_ += shedding_interval) {
-      if (policy_.observe_shedding(now_) &&
+      if (policy_.observe_shedding(now_) && availability_ >= policy_.get_min_availability(now_) &&
           speed_ratio >= policy_.get_min_speed_ratio(run_queue_share, now_)) {
         policy_.record_hand_over(speed_ratio, now_);
         break;
@@ -23,6 +23,7 @@ class HandOverPolicyTest : public testing::Test {
 
   HandOverPolicy policy_;
   MonotonicTime now_{1s};
+  double availability_ = 1;
 };
 
 TEST_F(HandOverPolicyTest, MuchFasterFollowerTakesOverAtOnce) {
@@ -41,6 +42,12 @@ TEST_F(HandOverPolicyTest, TrialsOfEqualMachinesBecomeRare) {
   EXPECT_EQ(shed_until_hand_over(1, 0), 40s);
   EXPECT_GE(shed_until_hand_over(1, 0), 160s);
   EXPECT_GE(shed_until_hand_over(1, 0), 640s);
+}
+
+TEST_F(HandOverPolicyTest, FollowerWithLittleCpuTimeGetsOnlyTrials) {
+  availability_ = 0.4;
+  EXPECT_EQ(shed_until_hand_over(2, 0.5), 40s);
+  EXPECT_GE(shed_until_hand_over(2, 0.5), 160s);
 }
 
 TEST_F(HandOverPolicyTest, SlowerFollowerOrSeparatePeaksCauseNoHandOver) {

@@ -16,9 +16,6 @@ constexpr Duration slice_duration = 5ms;
 constexpr Duration measurement_timeout = 1s;
 constexpr Duration min_shedding_duration = 1s;
 constexpr Duration transfer_retry_delay = 2s;
-// On a host that withholds CPU time from all members, their speeds differ only by chance. A
-// sibling hardware thread alone can take a third.
-constexpr double min_availability = 0.6;
 constexpr std::uint64_t step_work_unit_count = 10;
 
 // Takes about step_work_unit_count microseconds.
@@ -81,7 +78,7 @@ Task<> SlowMachineCheck::compare_machines(std::shared_ptr<Leadership> leadership
         measure_cpu_speed_method, follower, request,
         runtime.get_deadline_after(measurement_timeout));
     if (speed.ok()) max_availability = std::max(max_availability, speed->availability());
-    if (speed.ok() && speed->availability() >= min_availability &&
+    if (speed.ok() && speed->availability() >= policy_.get_min_availability(start_time) &&
         speed->steps_per_second() > successor_speed) {
       successor_name = follower.name;
       successor_speed = speed->steps_per_second();
