@@ -10,7 +10,7 @@ Task<Result<OperationProgress>> SchemaChanges::set_indexes(
     const messages::SetIndexesRequest& request) {
   const routing::CollectionMetadata& metadata = request.metadata();
   return poll_operation(index_builds_, IncarnationId{metadata.incarnation()},
-                        metadata.index_version() + 1, request.wait_ms(), request.is_repair(),
+                        metadata.index_version() + 1, request.wait_ms(), /*may_be_required=*/true,
                         build_indexes(context_, document_writer_, metadata, request.is_repair()));
 }
 
@@ -21,11 +21,9 @@ Task<Result<OperationProgress>> SchemaChanges::rekey_collection(
                         rekey_documents(context_, document_writer_, backlogs_, request));
 }
 
-Task<Result<OperationProgress>> SchemaChanges::poll_operation(Runners& runners,
-                                                              IncarnationId incarnation,
-                                                              std::uint64_t id,
-                                                              std::uint32_t wait_ms, bool is_repair,
-                                                              Task<Status> operation) {
+Task<Result<OperationProgress>> SchemaChanges::poll_operation(
+    Runners& runners, IncarnationId incarnation, std::uint64_t id, std::uint32_t wait_ms,
+    bool may_be_required, Task<Status> operation) {
   CO_RETURN_IF_ERROR(context_.replica.check_primary());
   std::erase_if(runners, [&](const auto& entry) {
     const bool is_dropped = context_.catalog.is_dropped(entry.first);
@@ -37,7 +35,7 @@ Task<Result<OperationProgress>> SchemaChanges::poll_operation(Runners& runners,
   const std::shared_ptr<OperationRunner> runner = stored;
   if (id > runner->get_id()) runner->start_operation(id, std::move(operation));
   CO_ASSIGN_OR_RETURN(OperationProgress progress, co_await runner->poll_operation(id, wait_ms));
-  if (is_repair && ErrorCode{progress.error().code()} == ErrorCode::out_of_disk_space &&
+  if (may_be_required && ErrorCode{progress.error().code()} == ErrorCode::out_of_disk_space &&
       runner->get_id() == id) {
     runner->stop_operation();
   }

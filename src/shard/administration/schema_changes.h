@@ -37,12 +37,14 @@ class SchemaChanges {
   // Polls share a runner, so that it can be erased while they wait.
   using Runners = std::map<IncarnationId, std::shared_ptr<OperationRunner>>;
 
-  // Starts `operation` unless operation `id` or a later one has started, and polls it. A repair
-  // that has run out of disk space starts again at the next poll, because no operation follows it.
+  // Starts `operation` unless operation `id` or a later one has started, and polls it. With
+  // `may_be_required`, one that has run out of disk space starts again at the next poll, because no
+  // operation follows a failed repair or a failed rebuild of a global index.
   Task<Result<messages::OperationProgress>> poll_operation(Runners& runners,
                                                            IncarnationId incarnation,
                                                            std::uint64_t id, std::uint32_t wait_ms,
-                                                           bool is_repair, Task<Status> operation);
+                                                           bool may_be_required,
+                                                           Task<Status> operation);
 
   LogContext& context_;
   DocumentWriter& document_writer_;

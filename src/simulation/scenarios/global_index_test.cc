@@ -88,6 +88,29 @@ class GlobalIndexScenario : public Scenario {
     return run_admin("{'dataSize': '" + entries_ + "'}").get_integer("numObjects");
   }
 
+  // Inserts a parcel with code 7, whose entry shard2 then loses. The returned rule delays the
+  // rebuild.
+  MessageRule& lose_entry() {
+    const std::vector<Process*> members = cluster_.get_members("shard2");
+    world_.run_for(1s);
+    std::vector<simulated_runtime::DiskImage> old_disks;
+    old_disks.reserve(members.size());
+    for (Process* member : members) old_disks.push_back(member->capture_disk());
+    EXPECT_EQ(run_command(format_insert(1, 7)).get_integer("n"), 1);
+    world_.run_for(5s);
+    MessageRule& rebuild =
+        intercept_requests(shard_methods::set_indexes.id, MessageAction::drop, "config", "shard0");
+    recorder_.add_lost_set("shard2", SetLoss::emptied);
+    for (Process* member : members) member->lose_power();
+    for (std::size_t index = 0; index < members.size(); ++index) {
+      members[index]->restore_disk(old_disks[index]);
+      members[index]->start();
+    }
+    elect_with_consent("shard2");
+    wait_for_match(rebuild);
+    return rebuild;
+  }
+
   std::string entries_;
 };
 
@@ -148,23 +171,7 @@ TEST_F(GlobalIndexScenario, ALookupFailsRatherThanMissesAWriteThatAParticipantHa
 }
 
 TEST_F(GlobalIndexScenario, AnIndexShardThatHasLostEntriesRefusesUniqueKeysUntilTheRebuild) {
-  const std::vector<Process*> members = cluster_.get_members("shard2");
-  world_.run_for(1s);
-  std::vector<simulated_runtime::DiskImage> old_disks;
-  old_disks.reserve(members.size());
-  for (Process* member : members) old_disks.push_back(member->capture_disk());
-  ASSERT_EQ(run_command(format_insert(1, 7)).get_integer("n"), 1);
-  world_.run_for(5s);
-  MessageRule& rebuild =
-      intercept_requests(shard_methods::set_indexes.id, MessageAction::drop, "config", "shard0");
-  recorder_.add_lost_set("shard2", SetLoss::emptied);
-  for (Process* member : members) member->lose_power();
-  for (std::size_t index = 0; index < members.size(); ++index) {
-    members[index]->restore_disk(old_disks[index]);
-    members[index]->start();
-  }
-  elect_with_consent("shard2");
-  wait_for_match(rebuild);
+  MessageRule& rebuild = lose_entry();
   EXPECT_THAT(run_command(format_insert(101, 7)).reply, HasSubstr("needs its rebuild"));
   EXPECT_THAT(find_ids(7), ElementsAre(1));
   rebuild.release();
@@ -172,6 +179,22 @@ TEST_F(GlobalIndexScenario, AnIndexShardThatHasLostEntriesRefusesUniqueKeysUntil
   EXPECT_TRUE(verify_index().get_reply().get("complete").is_truthy());
   EXPECT_THAT(run_command(format_insert(101, 7)).reply, HasSubstr("E11000"));
   EXPECT_EQ(run_command(format_insert(101, 8)).get_integer("n"), 1);
+}
+
+TEST_F(GlobalIndexScenario, ARebuildContinuesAfterAFullDiskOfTheIndexShard) {
+  MessageRule& rebuild = lose_entry();
+  const auto set_is_full = [this](bool is_full) {
+    for (Process* member : cluster_.get_members("shard2"))
+      member->get_host().disk.get_faults().is_full = is_full;
+  };
+  world_.run_for(1s);
+  set_is_full(true);
+  world_.run_for(3s);
+  rebuild.release();
+  world_.run_for(10s);
+  set_is_full(false);
+  world_.run_for(30s);
+  EXPECT_TRUE(verify_index().get_reply().get("complete").is_truthy());
 }
 
 // The entry of low_code_ is on shard2, and that of high_code_ on shard1.
