@@ -98,8 +98,12 @@ bool DiskErrorMonitor::is_set_damaged(const Process& member) const {
   return std::ranges::all_of(status.replica_set().members(), [this](
                                                                  const replication::Member& entry) {
     if (damaged_names_.contains(entry.name())) return true;
-    // A learner without a store has no copy to offer.
     const Process& other = cluster_.get_process(entry.name());
+    if (formerly_damaged_names_.contains(entry.name()) && other.is_running() &&
+        !other.get_status().damage().empty()) {
+      return true;
+    }
+    // A learner without a store has no copy to offer.
     return entry.is_learner() && (!other.is_running() || other.get_status().applied_index() == 0);
   });
 }

@@ -18,7 +18,10 @@ class DiskErrorMonitor {
 
   // Call these when the fault begins.
   void add_full_disk(const Process& member);
-  void add_damaged_store(const Process& member) { damaged_names_.insert(member.get_name()); }
+  void add_damaged_store(const Process& member) {
+    damaged_names_.insert(member.get_name());
+    formerly_damaged_names_.insert(member.get_name());
+  }
   // Forgets the faults from which the members must have recovered. Call it every `interval`.
   void expire_faults(Duration interval);
 
@@ -33,6 +36,9 @@ class DiskErrorMonitor {
   // The last time at which a member of each set was in that map.
   std::map<std::string, Duration> full_time_by_set_;
   std::set<std::string> damaged_names_;
+  // Never shrinks. A member may find a corrupt byte of obsolete data after its reads have
+  // succeeded.
+  std::set<std::string> formerly_damaged_names_;
   MessageRule rule_;
 };
 
