@@ -14,8 +14,9 @@ inline Status validate_local_path(std::string_view path) {
   const bool is_remote = (first_name != path && first_name.ends_with(':')) ||
                          first_name.find(':', first_name.find('@')) != first_name.npos;
   if (!is_remote && path != "-") return {};
-  return make_error(ErrorCode::bad_value, "expected a path in the local file system, got {} '{}'",
-                    is_remote ? "the URL" : "the standard stream", path);
+  return make_error(ErrorCode::bad_value, "expected a path in the local file system, got {} '{}'{}",
+                    is_remote ? "the URL" : "the standard stream", path,
+                    is_remote ? "; object storage and remote hosts are not supported" : "");
 }
 
 }  // namespace waybill

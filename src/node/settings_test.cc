@@ -81,6 +81,8 @@ TEST(SettingsTest, ValidationNamesEachMissingSetting) {
     ASSERT_TRUE(apply_setting(settings, name, value).ok());
   }
   EXPECT_EQ(get_message(validate_settings(settings)), "");
+  ASSERT_TRUE(apply_setting(settings, "members", "a=h:1,b=h:2,c=h:3,d=h:4,e=h:5").ok());
+  EXPECT_THAT(get_message(validate_settings(settings)), HasSubstr("3 members, not 5"));
 }
 
 }  // namespace
