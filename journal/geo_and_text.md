@@ -39,3 +39,9 @@ Documents have no metadata, and adding it would touch every stage. So a rewrite 
 A random comparison with MongoDB 7.0 once differed in 42 of 3,136 operations near the 180th meridian. A second one compared both servers with a haversine distance over all documents,
 in 7 areas with 300 queries each. Waybill agreed in all 2,100 on a `2d` index and all 2,100 on a `2dsphere` index, and so did MongoDB on `2dsphere`. On `2d`, MongoDB differed in 318, all in the four areas that the meridian crosses.
 With points at longitudes -179.9 and 179, its `$nearSphere` from 179.9 returns only the farther one, even without a limit, while its `$centerSphere` without an index finds the nearer. Waybill was left unchanged.
+
+## Two wrong answers that the generator could not produce
+
+- **A vertex at a pole.** Shapes were rotated only if their longitudes differed by 45 degrees, and no generated vertex had the latitude 90. For a narrower triangle or a line that ends at a pole,
+  Boost matched points of every longitude: 645 of about 1,200 such queries differed from MongoDB. A pole now causes the rotation, and none of 1,600 differs. Two longitudes of a pole in a ring were refused, and are now one vertex.
+- **A `$polygon` whose edges cross.** Boost counts windings and MongoDB crossings, so the center of a star was inside. The generator made only triangles, and now makes up to six corners.

@@ -53,5 +53,30 @@ first backslash (116 ms against 1.8). An `$or` of 500 pairs tested each fetched 
 With escapes in the prefix, and with `BranchIndex`, which finds the branches by their common equality, a second such run gave 0.77 ms against 2.5, and 49 against 124.
 
 At a million shipments, one run in which both systems ran at once gave only hints, since some later shapes came out negative. The worst ratios to MongoDB's CPU time were 6.9 for `distinct` of the customers,
-4.0 for the `$in` of 10,000 barcodes, and 2.1 for a depot's newest 20. The first reads one document for each value, because a key has lost the type of its number. None of the three has been profiled or changed.
-A group on the shard key is still merged on the router; at 50,000 shipments it took 0.58 of MongoDB's CPU time.
+4.0 for the `$in` of 10,000 barcodes, and 2.1 for a depot's newest 20. The first reads one document for each value, because a key has lost the type of its number.
+
+## The worst shapes, profiled
+
+The negative figures had another cause than the two systems' running at once. The meter took its idle usage five seconds after the import, while the followers still built indexes, for 17 s at 600,000 shipments.
+It now waits for two idle seconds, and the benchmark fails on a negative figure.
+
+Server CPU ms at 600,000 shipments, one run each on a host with a load average near 100. MongoDB's are of 200,000 shipments on that host.
+
+| Shape | Before | After | MongoDB | Change |
+|---|---|---|---|---|
+| A depot's newest 20 | 10.8, and 22 after a restart | 5.7 | 6.3 | The value cache |
+| Keyset page of a depot | 12.4 | 5.6 | 12.5 | The value cache |
+| `$or` of 500 pairs | 136 | 61 | 125 | The value cache |
+| `distinct` of 5,000 customers | 322 | 42 | 47 | Both; not measured apart |
+| `distinct` of 40 depots | 3.1 | 1.1 | 1.6 | Both; not measured apart |
+| `$in` of 10,000 barcodes | 250, and 594 after a restart | 293 | 160 | The value cache |
+| The same | 293 | 284 | 160 | Batches of up to 250 ms, so fewer plans. Within the noise. |
+
+- **The value cache.** A scan in the background read the cache but could not fill it, so a repeated query fetched each document from RocksDB and decompressed its block again, while the cache stayed empty.
+  The loop now adds those documents after the batch. A full cache takes one in 16, so that a large scan evicts little; that cost to the main job was not measured.
+- **Skipping.** `distinct` sought the next value after 16 entries. A seek opens an iterator on every level, and reads that short never entered the scan cache. It now steps over up to 256 entries,
+  and after a value with more it seeks at once, apart from a test at the 4th, 16th and 64th value.
+- **The long `$in` remains near twice MongoDB's time.** 53% is one RocksDB iterator and seek for each value on each shard, and 21% is planning. An engine call that visits many ranges with one iterator was not built.
+- **Ending a winning sample early** would save its second read, but was not built: ten recent matches would then select an ordered scan of the whole collection.
+
+A [group on the shard key](joins_and_spilling.md#a-group-on-the-shard-key) took 872 ms, and one on another unique field, which the router merges, 2,822.

@@ -184,7 +184,8 @@ Status parse_options(DocumentView specification, std::uint16_t& bits) {
   for (const auto& [name, value] : specification) {
     const auto* const option = std::ranges::find(options, name, &Option::name);
     if (option != options.end()) {
-      if (value.is_null()) continue;
+      // As in MongoDB, null means the default of every option but one.
+      if (value.is_null() && name != "backwards") continue;
       ASSIGN_OR_RETURN(const std::size_t index, parse_option(*option, value));
       option->set_index(bits, index);
     } else if (name != "locale" && name != "version") {

@@ -46,7 +46,11 @@ const commands = [
   { connectionStatus: 1, showPrivileges: 'yes' },
   { insert: 'parcels', documents: [{ _id: 2 }], writeConcern: { wtimeout: 2 ** 31 } },
   { createIndexes: 'parcels', indexes: [{ key: { kg: 1 }, name: 'kg', v: 'two' }] },
-  { find: 'parcels', collation: { locale: 'en', strength: null } },
+  ...['strength', 'backwards'].map((name) => ({
+    find: 'parcels',
+    collation: { locale: 'en', [name]: null },
+  })),
+  { find: 'parcels', filter: { place: { $eq: 1, $near: [0, 0] } } },
   ...[1, 'fastest'].map((mode) => ({ find: 'parcels', $readPreference: { mode } })),
   ...[
     1,
@@ -57,7 +61,9 @@ const commands = [
     { into: 'copy', whenMatched: 1 },
   ].map(($merge) => makeAggregate({ $merge })),
   ...[1, [1]].map(($rand) => makeProjection({ $rand })),
-  ...[NaN, 1e300, 1.5, 0].map((n) => makeProjection({ $firstN: { input: [1], n } })),
+  ...[NaN, 1e300, 1.5, 0, Decimal128.fromString('NaN')].map((n) =>
+    makeProjection({ $firstN: { input: [1], n } }),
+  ),
   makeProjection({ $setField: { field: 'a\0', input: {}, value: 1 } }),
   ...['0x1', '0X1P4', '-0x1.8p1', '+0x', '+0x-1', '+0xinf'].map(($toDouble) =>
     makeProjection({ $toDouble }),

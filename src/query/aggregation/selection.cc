@@ -123,8 +123,8 @@ class RankingAccumulator final : public Accumulator {
 Result<std::size_t> parse_max_count(ValueView value) {
   const std::optional<std::int64_t> count = value.to_exact_int64();
   if (count > 0) return static_cast<std::size_t>(count.value_or(0));
-  int type_code = 5787902;
-  if (value.is_number()) type_code = truncate_to_int64(value) ? 5787903 : 31109;
+  int type_code = value.is_number() ? 5787903 : 5787902;
+  if (value.type() == BsonType::float64 && !truncate_to_int64(value)) type_code = 31109;
   return make_error(ErrorCode{count ? 5787908 : type_code},
                     "the argument n must be a positive integer, found {}",
                     document::format_value(value));

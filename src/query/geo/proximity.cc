@@ -26,10 +26,11 @@ Error make_near_error(const Field& field, std::string_view requirement,
                     document::format_value(field.value));
 }
 
-// Several limits all apply. MongoDB has its own codes for those beside a point without $geometry.
-Status parse_limit(const Field& limit, bool has_geometry, Proximity& proximity) {
+// Several limits all apply. MongoDB has its own codes for those that follow a point without
+// $geometry.
+Status parse_limit(const Field& limit, bool follows_bare_point, Proximity& proximity) {
   const auto select_code = [&](int legacy_code) {
-    return has_geometry ? ErrorCode::bad_value : ErrorCode{legacy_code};
+    return follows_bare_point ? ErrorCode{legacy_code} : ErrorCode::bad_value;
   };
   if (limit.name != "$maxDistance" && limit.name != "$minDistance")
     return make_error(select_code(34413), "{} is not a valid argument of $near", limit.name);
@@ -56,13 +57,13 @@ Status parse_center(const Field& near, Proximity& proximity) {
   proximity.center = center.points.front();
   if (!nested.is_missing()) {
     for (const Field& field : arguments) {
-      if (field.name != "$geometry") RETURN_IF_ERROR(parse_limit(field, true, proximity));
+      if (field.name != "$geometry") RETURN_IF_ERROR(parse_limit(field, false, proximity));
     }
   } else if (center.is_legacy) {
     proximity.unit = near.name == "$nearSphere" ? Unit::radians : Unit::planar;
     if (arguments.count_fields() > 3) return make_near_error(near, "requires a point");
     if (const ValueView limit = arguments.get("2"); !limit.is_missing())
-      RETURN_IF_ERROR(parse_limit({"$maxDistance", limit}, false, proximity));
+      RETURN_IF_ERROR(parse_limit({"$maxDistance", limit}, true, proximity));
   }
   if (proximity.unit == Unit::planar || proximity.center.is_on_sphere()) return {};
   return make_near_error(near, "requires a longitude and a latitude");
@@ -96,13 +97,13 @@ void append_limited_filter(DocumentView filter, double max_distance, document::B
 Result<Proximity> Proximity::parse(DocumentView operators) {
   Proximity proximity;
   bool has_center = false;
-  bool has_geometry = false;
+  bool has_bare_point = false;
   for (const Field& field : operators) {
     const bool is_center = is_near_operator(field.name) && !std::exchange(has_center, true);
-    has_geometry |= is_center && field.value.is_document() &&
-                    !field.value.as_document().get("$geometry").is_missing();
+    has_bare_point |= is_center && field.value.is_container() &&
+                      field.value.as_document().get("$geometry").is_missing();
     RETURN_IF_ERROR(is_center ? parse_center(field, proximity)
-                              : parse_limit(field, has_geometry, proximity));
+                              : parse_limit(field, has_bare_point, proximity));
   }
   return proximity;
 }
