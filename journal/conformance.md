@@ -21,6 +21,29 @@ Four were bugs and are fixed: the deviation of an infinity, `$merge` with `let: 
 
 The largest unsupported groups were capped and time series collections, wildcard indexes, `validateDBMetadata`, `$redact`, `$fill` and `$sampleRate`.
 
+## A second pass
+
+The same method, with 59,447 tests. The classifying script was written anew.
+
+| Tests | Before | After |
+|---|---|---|
+| Passed | 49,501 | 50,176 |
+| Failed, passed by a standalone MongoDB, and need an unsupported feature | 4,927 | 4,933 |
+| The other such failures | 1,727 | 1,049 |
+| Pass rate | 88.2% | 89.3% |
+| Pass rate without unsupported features | 96.6% | 97.95%, which **misses** 98% |
+| The same without the failures that a `mongos` shares | 97.1% | 98.3% |
+
+The last row matters because a router presents itself as a `mongos`. Codes in which a `mongos` differs from a standalone server, such as that of `dropDatabase: 2`, were not changed.
+Tests that only a `mongos` passes were not run on it, so that row is slightly too high as well.
+
+Most of the gain is error codes. Reading the differing results led to [two wrong answers](geo_and_text.md#two-wrong-answers-that-the-generator-could-not-produce) of geospatial queries, and to the rounding of a decimal `expireAfterSeconds`.
+Rerunning only the former failures would have hidden 44 new ones, most of them because a code applied to doubles but not to decimals.
+
+Of the 1,049, 22 passed before. One is the order of two errors. The others depend on timing: follower reads without a session, and `listDatabases` while another test has a collection in `admin`.
+The largest groups of differing results are fields of `serverStatus`, `hostInfo` and `drop`, the details of validation errors, dotted names in `$jsonSchema`, the last digit of distances,
+and the covariance of decimals and infinities. MongoDB's covariances were not copied: it gives an infinite one for identical values.
+
 ## Applications
 
 Each ran once with its default settings on one shard, driven by a short script. None of these steps failed.

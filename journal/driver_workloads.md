@@ -23,3 +23,17 @@ A scan with a limit, in key order, whose filter is exactly one interval of keys,
 does not reach its limit in five ranges takes two more rounds. With any other filter the first range may hold few matches, so all shards are still asked at once. So they are with `allowPartialResults`, which would otherwise wait for an unavailable shard in each round.
 
 An `$in` before 60 shards costs a router about 300 µs for 13 calls, of which their messages alone take an estimated 170. [Three smaller changes](router_steps.md#cold-memory-and-repeated-fields) concern it and follower reads.
+
+## Projections and scans of large documents
+
+One run on a slow guest had release 0.2.0 at 0.88 of the CPU time for projections of 100 KB, and at 0.86 for range scans. These are repeats on a host with a load average near 100.
+
+| Workload | Release 0.2.0 / current, in each run | The release against itself |
+|---|---|---|
+| Range scan | 1.36, 1.39, 1.56, 1.37, 1.44, 1.39 | 0.99, 0.99 |
+| Projection, the current binary first | 0.86, 0.98, 0.82, 0.79, 0.88, 0.98 | 1.04 |
+| Projection, the release first | 1.00, 0.89 | |
+| Projection, in random order | 0.93, 1.12, 0.99, 0.96, 1.04 | 1.06 |
+
+The scans' regression did not recur. That of projections recurs in a fixed order, and **its cause was not found**. It is not the size: documents of 3 KB gave 0.83. A request takes about three context switches, which lead
+both profiles, and no function stands out. I suspected that the first binary of each turn pays for the order, but the release against itself does not show that, so the benchmark is unchanged.
