@@ -41,3 +41,27 @@ would save one pass, and was not built.
 ## Object storage
 
 Not built. Debian 12 has no maintained C or C++ client for S3, and the binary links everything but libc statically.
+
+## One pass over the archive
+
+On a quiet guest, commit dcf7ef1b restored one shard at 205 MiB/s (191-211) and rolled it forward at 66,900 changes/s (61,800-71,500), with 500,000 shipments. That rate depends on the ratio of changes to documents.
+
+| Change | Why |
+|---|---|
+| The search for an archive's end decodes only a file's first and last frames | A file's times increase. It still verifies every checksum. |
+| The size for the number of partitions comes from a sample: the first 4 MiB, and then a sixteenth | The frames' headers, my earlier idea, give neither the number of changes nor their times. A gap is now found while the partitions fill, not before. |
+| Every thread of a roll-forward keeps its allocator cache | Only two did, so the others took the one arena's locks for each allocation. |
+| A restore inserts up to four batches of a file at once, each in its own session | A shard had only 4 MiB in flight. The record still counts only the leading batches, and a resumed restore ignores the later ones' duplicates. |
+
+They were measured only together, in two alternating runs with 200,000 shipments on 4 CPUs of a busy guest. Restores reached 119 and 125 MiB/s against 65 and 82, and roll-forwards 57,000 and 63,500 changes/s against 39,100 and 37,500.
+With 16 threads on those CPUs, 7 million small documents took 5.8 s and 571 MiB, against 13.9 s and 557 MiB.
+
+## A backup during a drop
+
+A backup omits a collection whose drop has begun, but the drop's event has the time of its end. A roll-forward to just before that event succeeded without the collection.
+
+| Option | Assessment |
+|---|---|
+| Choose another cut while a collection is being dropped | Steady drops would starve backups, and the user gains nothing: that backup is later than the requested time. |
+| Keep the collection in the backup | Some shards may have deleted their part. |
+| **The manifest lists those drops and renames, and `--before` refuses a time before their end** | Chosen. Without `--before` it does not refuse, because a drop cannot be undone, and the archive may end there. |

@@ -35,3 +35,30 @@ A read by key kept no block in the block cache, which was right while blocks hel
 
 Garbage collection still looks up every key of its victims, which is now half of its time. `MultiGet` would share their filters and blocks, but a wrong "not found" there deletes a document,
 and RocksDB 7.8 has needed [three avoidances](rocksdb_version.md) already. Not built.
+
+## Long values
+
+LZ4's streaming interface, which a dictionary needs, uses a table of 32-bit positions. Its plain interface has a faster one of 16 bits for inputs below 64 KB. The table has shipments with 300 events, of 45 KB,
+as the best of five passes over 200 on a busy guest.
+
+| Variant | Bytes | µs to compress |
+|---|---|---|
+| With a dictionary of 32 KiB | 21,600 | 126 |
+| **Without** | 21,000 | 60 |
+| Without, at acceleration 2 | 21,600 | 43 |
+
+A value above 16 KiB is therefore compressed without the dictionary. Its block still decompresses with one, so the format is unchanged.
+
+## An encoder of our own
+
+A prototype wrote LZ4 blocks from a copy of the input beside the dictionary, with a constant table for the dictionary, a small one for the input, and comparisons of 16 bytes without branches. Cells are bytes and µs per
+2 KB, as the best of seven passes.
+
+| Encoder | Shipments | English text | JSON |
+|---|---|---|---|
+| The library | 841, 6.6 | 1,252, 9.4 | 835, 6.4 |
+| Hashes of 6 bytes | 772, 5.7 | 1,175, 7.2 | 779, 5.1 |
+| That, without extending matches backwards | 783, 5.2 | 1,203, 6.6 | 794, 4.7 |
+| Hashes of 5 bytes, and only the dictionary's table | 793, 4.9 | 1,209, 7.4 | 939, 4.6 |
+
+I had expected half the time. A fifth of it is 2% of the members' CPU time, which does not justify an encoder of our own for the only copies of the data. Not adopted.

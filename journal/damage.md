@@ -48,7 +48,7 @@ document. The same truncation a moment after the start was repaired.
 | A value file | It opens on its first use, and each read tries again. The start only lists the directory, and 256 sizes are checked each second. |
 | A table file | RocksDB opens a second time without `paranoid_checks`, and then fails only the reads of that file's range. Not if a file is missing while another is unlisted: the MANIFEST may then lack records, and opening would delete their files. |
 | A value that the member loads before it joins | Those of replication, of a shard's catalog and transactions, and all of the config service's stay out of the value files. |
-| The MANIFEST, a table file of level 0, or the block of the catalog or a dictionary | The store still does not open. A file of level 0 spans nearly all keys, so little would be readable. |
+| The MANIFEST, a table file of level 0, or the block of the catalog or a dictionary | The store still does not open. A file of level 0 spans nearly all keys, so little would be readable. One intact member repairs two such peers. If there is none, the status names the procedure. |
 
 An install had relied on the opening to notice a missing file of a copy, and now asks for the damage. Failed openings of a table count as failed reads of a scan, because RocksDB
 [drops some errors](rocksdb_version.md). I could not make a test fail without that.

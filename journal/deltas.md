@@ -49,3 +49,13 @@ there is nothing to copy. A patch by elements would take a ninth of the array, m
 
 Without `$slice`, the rest is spread out. The 112 MB of documents exceed the cache, so each member reads and decompresses about every second predecessor, which is a quarter of the time. Checksums
 and copies of the document on the loops are an eighth.
+
+## Later measurements
+
+On a quiet guest, commit dcf7ef1b took 45 and 265 µs for 8 and 300 events, and 52 and 744 with `$slice`. Release 0.2.0 took 47 and 749, and 41 and 865. Each is one run.
+
+Compression was 36% of the samples with `$slice`. [Without the dictionary](compress_once.md#long-values), that append took 627 and 631 µs against 790 and 769, in alternating runs on a busy guest. Without `$slice` nothing changed:
+247 and 218 against 237 and 214.
+
+The target is out of reach with `$slice` while the log holds the array. The loops and the log threads alone had 40% of the samples, which is six times an append to 8 events. Without `$slice`, no function has more than 6%, and
+the read threads have 25%, all for predecessors.

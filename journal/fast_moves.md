@@ -84,3 +84,16 @@ So the budget no longer holds a move at its minimum, and something else limits i
 second read in flight. The last row also suggests that the write p99 exceeds its target before 200 MiB/s while six members share one disk.
 
 In the same run, a rebuild reached 398 MiB/s of documents, or 189 MiB/s of files, at a write p99 of 11.9 ms. The earlier code was not timed there, so the gain of the overlapped verification is not known.
+
+## The default limit
+
+Commit dcf7ef1b on a quiet guest, whose hypervisor withheld 0.75 CPUs, with 1 GiB beside the main job. Cells are MiB/s, and the read and write p99 in ms, of one run each.
+
+| Limit | Move | Return | Drain |
+|---|---|---|---|
+| 96 MiB/s | 83; 77 / 99 | 92; 11.5 / 25.1 | 45; 32 / 43 |
+| 256 MiB/s | 115; 8.7 / 34.8 | 109; 9.0 / 29.4 | 63; 14 / 29.7 |
+
+The I/O budget stayed above 190 MiB/s, so it was not the limit, and it does not keep the write p99 within 25 ms. A drain of so small a shard moves 64 MiB per round of the balancer, against 1 GiB at size.
+
+The donor now reads its next mebibyte while it sends the last, and charges its reads to its own I/O budget. Before, only the limit protected a donor's slow disk. The default became 64 MiB/s.

@@ -105,3 +105,27 @@ Shares of its samples (`perf record -e cpu-clock`, 15 s):
 
 No other function has more than 3.3%. Nothing was changed. Compression on another thread would leave the loop at 52%, by calculation.
 Fewer wake-ups would make reads wait for a tick, and the other half of the target is their 99th percentile.
+
+## With value files
+
+Profiles of commit 3d34acb1 on 4 CPUs of a busy guest, in µs per operation of the three members, one run each:
+
+| | Steady state: 400,000 documents, 195 MiB | Main job at Zipf 0.99: 500,000 documents, 256 MiB |
+|---|---|---|
+| Loops | 32 | 33 |
+| Read threads, at 0.23 and 0.29 misses per operation | 10.5 | 10.3 |
+| Write-backs, of which compression is three fifths | 7.2 | 6.0 |
+| Compactions | 6.2 | 0.8 |
+| Garbage collection | 2.4 | 3.7 |
+| Log, purge and other threads | 9.5 | 10.3 |
+| All | 68 | 65 |
+
+The cached cost is 36 µs, so the target of 1.3 times allows 47. Even free misses would not reach that. Write-backs, compactions and collections take 16 µs, and a cached run of a minute has almost none of them, because one memtable
+holds most of its writes. Outside compression, no function in user mode has more than 1.5% of the samples. What I examined:
+
+| Candidate | Share | Result |
+|---|---|---|
+| A faster compression | 10% | [A fifth of it](compress_once.md#an-encoder-of-our-own); not adopted |
+| The purge thread of a member with a small cache | 2 to 6% | It now keeps its file open, which was a fifth of its samples, and parses it without a stream. The gain was not measured. |
+| Uncompressed upper levels | 1% | Not built; it costs a store of small documents space |
+| Caching a block as it was read | 1.3% | Not built |
