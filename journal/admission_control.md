@@ -216,3 +216,62 @@ The cause is not established. Beside a slow shard, the others kept their through
 Commit 6a9bd73 then ran once on a quiet guest. Nothing was refused at 80%, in any of the four cases, so the refusals above depend on the host. Seven of the eight cells had a goodput of 103% to 116%,
 and that of 300% with 250 ms and back-off had 86%. The admitted p99 was 93 to 113 ms, and the recovery took 3 s. Beside a slow shard, the others' p99 rose from 6 to **95 ms** through both drivers.
 That is far worse than the 17 to 21 ms of the first paced version, and is not explained. The quota now gives the shard 28,900 operations/s, so its load may saturate the benchmark's one router.
+
+## Commit dcf7ef1 on a quiet guest
+
+One run each, with `--quota 0.3 --duration 4`. Several misses were the benchmark's own:
+
+| Result | Cause | Change |
+|---|---|---|
+| At 300%, a goodput of 63% to 73% of the capacity, but 99% to 124% of the adjacent closed loops | The capacity was a new cluster's, and the last load ran on one that had served for a minute. | Each load gets a new cluster. |
+| About 20,000 timeouts per load with back-off and 250 ms | The generator slept beyond its deadline, sent the retry and closed the connection. The Node driver reports the refusal instead. | So does the generator. |
+| An admitted p99 of 830 to 850 ms at 300% | Probably the wait for a connection: two routers had to refuse 65,000 commands a second. | The case has four routers. |
+| A recovery of 3 s | Probably the generator's own queue, whose requests never expired. | `--pool-timeout-ms 250` |
+| With a third of the nodes killed, a p99 of 230 to 580 ms until they returned | All sessions of the dead router went to the next one, and reconnected every 2 s. | They spread over the others, and keep those connections. |
+
+## A limit of refusals that wound up
+
+Beside a slow shard, the others' p99 was 65 and 36 ms in that run, from 6. A trace on a busy host showed 10 to 20 ms in most quarter seconds, and 140 to 280 ms whenever the router was saturated for half a second.
+`RefusalPacer` multiplied its limit in every window below 70%, also while the limit was not reached. So the next surge passed freely, and the limit then fell by only 30% a window.
+It is now the last window's refusals plus the requests that the spare time would have served. In three runs each on the busy host, the p99 was 21, 47 and 19 ms against 22, 20 and 71, and the longest read 94 ms against 198,
+which is within that host's noise. The simulated surge in `SurgeOfRefusalsAfterFewDoesNotSaturateTheRouter` fails without the change.
+
+One router that carries all of the slow shard's load has ten times a router's load at the design peak, so `slow-shard` now has four, and `slow-shard-one-router` keeps the old layout.
+Not built: a lower priority in the router for the connections of a client that is mostly refused. New connections are already in the bulk set, so it needs a third epoll set.
+
+## The backlog of an election
+
+A backlog counted as draining if the member was offered less than it served. But most of it waits in the clients, which send one request for each reply, so the member sees a constant queue and an offer equal to its rate
+until the backlog is gone. At 80% that takes four times the outage, and shedding began after 500 ms. The member cannot tell this from an overload, so it now uses the history: for 3 s after its election, or after a gap in busy traffic,
+it sheds only a queue that is offered 1.25 times its rate or that exceeds 500 ms. Routers allow a new primary that answers the timeout of a failover for the same time, unless it sheds.
+
+- First attempt: no bound on the delay. A load seed whose overload began 2 s after the first election then had latencies of 900 ms, and missed its goodput.
+- Second attempt: the growth of the delay in place of the offered rate. That seed's clients were all waiting, so nothing grew. Clients' timeouts would also cap the delay.
+- On a busy host, shedding also began before any fault, when the member's throughput fell by 40% for half a second. Those refusals remain: the load does exceed the capacity then.
+
+## A slow machine that the computation missed
+
+At 60 shards on separate machines, primaries on hosts with 30% to 44% of stolen time shed for minutes, and none handed over. One loop waited for a CPU for a third of its time. The comparison logged nothing, so it is not known whether the ratio of 1.5 or the followers'
+availability of 0.75 failed. A loss of a third gives exactly 1.5, the better of two own measurements counted, and a thread that computes does not feel late wake-ups or costly system calls.
+
+| Option | Assessment |
+|---|---|
+| Compare stolen time | Not built. It is one cause of several, and not every hypervisor reports it. |
+| Always try another member after a few seconds | Not built. A surge on equal machines would move every primary at once. |
+| `HandOverPolicy`: the longer the overload, the less evidence, down to a trial after 40 s, with a back-off | Chosen |
+
+Only the first rule has been seen on real processes of one host. A comparison that ends without a hand-over is now logged with its figures.
+
+## Attempts without a gain
+
+A saturated router with a quota of 0.3 on the busy host, at 300%, as a share of the closed loop just before. Its profile was flat, with more time wherever a socket is first touched. A closed loop of 1,024 connections reached 87% of one with 256.
+
+| Variant | Timeout of 250 ms | 10 s |
+|---|---|---|
+| Unchanged | 56% to 61% | 67% to 72% |
+| Defer beyond 20 ms instead of 40 | 62% | 83% |
+| That, with a quarter of the accepts and a third of the releases | 58% | 76% |
+| 20 ms, and the newest deferred request first | 53% and 54% | 62% and 64% |
+| All of these | 39% and 57% | 64% and 70% |
+
+In 121 simulated overloads, the goodput at 300% was 94.5% on average and 87% at worst; a rare seed falls below the check's 85%. A target queue of at least 8 requests gave 94.4% and 88%.

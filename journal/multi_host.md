@@ -276,7 +276,7 @@ The settings were `cache_bytes=128MiB`, `log_window_bytes=256MiB` and `dead_memb
   I take that host for the cause of the echo's p99 and of the long requests to unaffected shards, but did not confirm it. So the run **cannot show** that a stall stays within its shard.
 - **Missed:** beside the slow machines, the read p99 exceeded the echo's by 11.4 ms, where 10 are allowed. A paused primary stalled its shard for 847 ms, and one cut off from the routers for 898 ms,
   where about 670 are allowed.
-- After each failover the balancer moved another shard's primary. Once it moved one and moved it back 0.4 s later.
+- After each failover the balancer moved another shard's primary. Once that primary [moved back](primary_placement.md#a-host-that-has-just-lost-a-primary) 0.4 s later.
 
 ## The whole peak
 
