@@ -80,3 +80,6 @@ Server CPU ms at 600,000 shipments, one run each on a host with a load average n
 - **Ending a winning sample early** would save its second read, but was not built: ten recent matches would then select an ordered scan of the whole collection.
 
 A [group on the shard key](joins_and_spilling.md#a-group-on-the-shard-key) took 872 ms, and one on another unique field, which the router merges, 2,822.
+
+The whole benchmark then ran once at 300,000 shipments on that host, one system after the other, with equal answers. The median ratio was 0.50. The highest were 2.06 for a depot's newest 20, which **misses** 2
+because the winning sample is read twice, 1.82 for `distinct` of the customers, 1.55 for a depot's keyset page, and 1.34 for the `$in` of 10,000.
