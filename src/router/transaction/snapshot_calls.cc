@@ -69,6 +69,25 @@ Task<Result<Reply>> call_snapshot(Context& context, Dispatcher& dispatcher,
   co_return reply;
 }
 
+// Fails if a collection of this name has been dropped or renamed since the snapshot's time.
+Task<Status> check_name_history(Context& context, std::string_view collection_name) {
+  Services& services = context.services;
+  const Transaction& transaction = *context.transaction;
+  messages::CheckAbsentNameRequest request;
+  request.set_snapshot_time(to_underlying(transaction.snapshot_time));
+  request.set_name(std::string(collection_name));
+  std::vector<Task<Result<messages::TransactionAcknowledgement>>> calls;
+  // Any shard may have been an owner.
+  for (const auto& [shard, state] : services.shards.get_shards()) {
+    if (!state.is_listed) continue;
+    calls.push_back(state.client->call_primary_idempotent(methods::check_absent_name, request,
+                                                          context.get_deadline()));
+  }
+  for (const auto& reply : co_await when_all(services.runtime, std::move(calls)))
+    CO_RETURN_IF_ERROR(reply);
+  co_return Status();
+}
+
 }  // namespace
 
 void set_snapshot_time(Context& context, std::optional<HybridTime> time) {
@@ -118,6 +137,11 @@ Task<Status> fill_snapshot_context(Context& context, ShardId shard,
     if (owner == shard) snapshot.add_used_write_set_versions(version);
   }
   snapshot.set_was_collection_absent(transaction.absent_names.contains(collection_name));
+  // The collection that exists now may not be the first since the snapshot.
+  if (snapshot.was_collection_absent() && !transaction.created_names.contains(collection_name)) {
+    CO_RETURN_IF_ERROR(co_await check_name_history(context, collection_name));
+    transaction.created_names.emplace(collection_name);
+  }
   for (const messages::Participant& participant : transaction.participants) {
     if (ShardId{participant.shard().id()} != shard) continue;
     snapshot.set_transaction_id(transaction.id);
@@ -137,21 +161,9 @@ Task<Result<messages::ScanReply>> read_snapshot(Context& context, Dispatcher& di
 }
 
 Task<Status> check_absent_in_snapshot(Context& context, std::string_view collection_name) {
-  Services& services = context.services;
   Transaction& transaction = *context.transaction;
   if (transaction.absent_names.contains(collection_name)) co_return Status();
-  messages::CheckAbsentNameRequest request;
-  request.set_snapshot_time(to_underlying(transaction.snapshot_time));
-  request.set_name(std::string(collection_name));
-  std::vector<Task<Result<messages::TransactionAcknowledgement>>> calls;
-  // Any shard may have been an owner.
-  for (const auto& [shard, state] : services.shards.get_shards()) {
-    if (!state.is_listed) continue;
-    calls.push_back(state.client->call_primary_idempotent(methods::check_absent_name, request,
-                                                          context.get_deadline()));
-  }
-  for (const auto& reply : co_await when_all(services.runtime, std::move(calls)))
-    CO_RETURN_IF_ERROR(reply);
+  CO_RETURN_IF_ERROR(co_await check_name_history(context, collection_name));
   transaction.absent_names.emplace(collection_name);
   co_return Status();
 }

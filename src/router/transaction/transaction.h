@@ -68,6 +68,8 @@ struct Transaction {
   std::vector<std::uint32_t> opened_shard_ids;
   // Had no collection at snapshot_time.
   std::set<std::string, std::less<>> absent_names;
+  // Those of them that have had exactly one collection since.
+  std::set<std::string, std::less<>> created_names;
 
   // By name. Each is created before the first write to it, or else before the commit.
   std::map<std::string, PendingCollection, std::less<>> pending_collections;

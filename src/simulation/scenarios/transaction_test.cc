@@ -302,6 +302,15 @@ TEST_F(TransactionScenario, ASnapshotDoesNotTakeADroppedOrRecreatedCollectionFor
             ErrorCode::snapshot_unavailable);
 }
 
+TEST_F(TransactionScenario, AWriteDoesNotCreateACollectionThatWasCreatedAndDroppedMeanwhile) {
+  TransactionClient& client = start_transaction();
+  ASSERT_EQ(run_statement(client, "'find': 'ledgers'"), 0);
+  ASSERT_TRUE(run_plain("{'insert': 'ledgers', 'documents': [{'_id': 5}]}").is_ok);
+  ASSERT_TRUE(run_plain("{'drop': 'ledgers'}").is_ok);
+  EXPECT_EQ(ErrorCode{run_statement(client, "'insert': 'ledgers', 'documents': [{'_id': 5}]")},
+            ErrorCode::snapshot_unavailable);
+}
+
 TEST_F(TransactionScenario, AWriteAbortsAnAbandonedTransaction) {
   TransactionClient& abandoned = write_transfer();
   EXPECT_EQ(ErrorCode{run_statement(start_transaction(), format_deposit(1, 1))},
