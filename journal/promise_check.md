@@ -293,6 +293,7 @@ Each run had four CPUs of a busy host, and its disks in memory. The full ones to
 | 3d34acb1 | 3, caches of 8 MiB, `snapshot_broadcast_shard_count=1` | 150 | 74,016 | 4,926 | 62 | 8,383 | Passed |
 | bf190524 | 4, I/O threads always | 150 | 73,339 | 3,883 | 56 | 7,864 | Passed |
 | b9cf5ede | 5, caches of 8 MiB | 150 | 73,702 | 4,871 | 62 | 9,268 | Passed |
+| 977409f3 | 6 | 150 | 81,837 | 6,181 | 57 | 11,279 | Passed |
 
 One run of 60 s used a server with six deliberate bugs at once. The last column is by reasoning, since they were not run apart. `transaction_roll_forward` and `long_documents` reported nothing in it, so only damaged
 histories have shown that they can fail.
@@ -321,6 +322,14 @@ The random faults found one. The others came from reading the code, and each scr
 
 Most are where a global index meets an older mechanism. Reading the later commits also showed that 1827205f and 0ca9eda3 had reverted ten others together with their tests, so no test failed. b9cf5ede restored them.
 
+A differential test compared global indexes with an unindexed copy of 150 documents, with unusual values. Its first 10,000 commands showed nothing, and I **wrongly** concluded that the plans were right.
+The next 44,000 or so, on 977409f3, found two bugs that 3d34acb1 has too. The promise check finds neither, because its look-ups bound only the first field.
+
+| Bug | Cause | Script in `tests/regressions/transactions` |
+|---|---|---|
+| `$in` on the last field misses one document in 256 | The interval of a value ends with the byte 0xff, with which the document's hash can begin | `global_lookup_misses_inclusive_bound.py` |
+| `$lt: {}` on a descending later field crashes the router | The plan has no interval, so the look-up has no shard | `empty_global_bounds_crash_router.py` |
+
 ### Suspicions that were wrong
 
 These ran once on real processes, with scripts that were not kept.
@@ -330,7 +339,6 @@ These ran once on real processes, with scripts that were not kept.
 | Some read path ignores a transaction that is committed but not yet applied | A partition held a participant prepared, also through its failover. About 75 query shapes on primaries, on causal followers and in snapshots waited or were right. Backups held the commit. |
 | The newer index types do not see a snapshot, or a transaction's own writes | The same shapes, compared before and after the writes |
 | Late commits can exceed a reply's limit | Three concurrent commits of 30 MB reached a stream and a roll-forward |
-| A global index differs from a scan on unusual values | 10,000 random commands beside an unindexed copy |
 | A global index does not survive a procedure | Renames, roll-forwards, `recover-config`, `reset-shard`, `removeShard`, two losses at once, a replacement of all of a shard's members |
 | The queue of paced writes, paced I/O threads or compressed moves lose a write | Three checked loads of about a minute, under kills, pauses and power losses; 690,000 operations |
 | Bulk work makes `MissLimit` refuse every point read | Four connections of batches on a slow disk: no read was refused |
