@@ -126,16 +126,17 @@ std::optional<LookupPlan> plan_lookup(const query::IndexSpecification& index,
   for (const std::string& point : points) {
     const std::string start = messages::hash_entry_part(point) + prefix;
     for (const auto& [min, max] : suffixes) {
-      // A document's hash can follow `start` directly, and can begin with the byte of
+      // A document's hash can follow the prefix that `max` extends, and can begin with the byte of
       // key_space_max.
-      const bool is_open = max == document::key_space_max;
+      const bool is_open = max.ends_with(document::key_space_max);
       plan.intervals.push_back(
           {messages::encode_entry_key(start + min),
            messages::encode_entry_key(
-               start + (is_open ? std::string(messages::entry_hash_bytes + 1, '\xff') : max))});
+               start + max + std::string(is_open ? messages::entry_hash_bytes : 0, '\xff'))});
     }
   }
   document::normalize_intervals(plan.intervals);
+  if (plan.intervals.empty()) return std::nullopt;
   if (points.size() == 1) plan.order = find_order(index, sort, fixed_bytes);
   return plan;
 }
