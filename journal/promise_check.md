@@ -324,6 +324,7 @@ Most are where a global index meets an older mechanism. Reading the later commit
 
 A differential test compared global indexes with an unindexed copy of 150 documents, with unusual values. Its first 10,000 commands showed nothing, and I **wrongly** concluded that the plans were right.
 The next 44,000 or so, on 977409f3, found two bugs that 3d34acb1 has too. The promise check finds neither, because its look-ups bound only the first field.
+Both are fixed in `plan_lookup`. Another 32,000 commands, 4,000 of them on 2,500 documents, then showed no difference.
 
 | Bug | Cause | Script in `tests/regressions/transactions` |
 |---|---|---|
