@@ -341,6 +341,14 @@ After that command, every shipment was verified. The schedule now cuts the power
 
 One mistake was caught only by a trial with a synthetic report: jq 1.6's `|=` is quadratic in an object's keys, and took 133 s for one generator's report. A script in Node takes 0.5 s.
 
+### The second run
+
+**Question.** With one primary on each host, and with primaries that leave a slow host sooner, does the whole peak hold without a refusal, and what do failures then cost? Both faults appeared only
+with uneven machines at this size. The generators have a fourth core, so the cluster has 862.
+
+One of its rehearsals on an overloaded host left a quarter of the requests failing after a simulated power cut, and I had deleted its logs. That script restarted members without waiting for the killed
+processes to end, so it may have skipped one. With the wait, nine of nine rehearsals recovered.
+
 ## Not tried
 
 - Any later commit at 60 shards. [failover_backlog.md](failover_backlog.md) continues this work.
