@@ -345,3 +345,15 @@ These ran once on real processes, with scripts that were not kept.
 | Bulk work makes `MissLimit` refuse every point read | Four connections of batches on a slow disk: no read was refused |
 | A group on the shard key is split by a move | 480 pipelines during 880 moves |
 | A deposited marker can be withdrawn twice | 30 reboots with old disks, second withdrawals and paused holders: the set served the last write or waited |
+
+## Upgrades, outages and races on 0.3.0
+
+Each ran on real processes, on four CPUs of a busy host.
+
+| Run | Result |
+|---|---|
+| `upgrade/rolling_upgrade_load.py` from cb28899: upgrade, rollback, upgrade, finalization and restart | No failed request and no violation, in 128,101 operations on 3d34acb1 and 389,797 on 0eb90609 |
+| `routing/config_outage_load.py` for ten minutes | No failure in 366 rounds of 17 kinds of request on cb28899, nor in 431 rounds of 18 on df5842af |
+| The tests of `scripts/check_races.sh cluster`, and eight regression cases, under ThreadSanitizer shortly before bf190524 | No report |
+| `benchmarks/zones.py`, members and region, on b9cf5ede | No failed request or lost write while six members were replaced, with a longest request of 1.9 s. The promotion took 9.2 s and lost 32 and 33 entries of the two shards. |
+| `benchmarks/zones.py`, zone | No failed request, a longest request of 278 ms, and no spare used. The p99 targets were missed before the loss too. |

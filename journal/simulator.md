@@ -203,3 +203,35 @@ the check looked only at stores.
 It now also accepts a log that starts at index 1, holds a document, and reaches the highest commit index that the monitor has seen. My first version
 lacked the last condition, and a second reviewer showed that a lagging member's short log would have passed. The check accepts all that it did before, so
 only that seed was run again.
+
+## Seeds on the design of 0.3.0
+
+60,000 seeds from 70000000 on ran in batches, each on the newest commit, and every fifth batch emphasized spares. The goal was 100,000.
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| 3d34acb1 | 10,000 | 18 |
+| Shortly before bf190524 | 7,000 | 8 |
+| bf190524 | 5,000 | 5 |
+| 0ca9eda3 | 4,000 | 4 |
+| 663ed1e8 | 2,000 | 3 |
+| b9cf5ede | 5,000 | 2 |
+| 17690fc6 | 2,000 | 0 |
+| a0a11674 | 5,000 | 1 |
+| df5842af | 10,000 | 1 |
+| 0eb90609 | 10,000 | 0 |
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 9 | A transaction got `DuplicateKey` for a key that it had released. Matched by the message alone. | [Global indexes](global_indexes.md#what-the-tests-found) |
+| 6 | `verifyGlobalIndex` never finished. Matched by the message alone. | The same |
+| 7 | A look-up missed its transaction's own write; one seed was traced | The same |
+| 2 | A shard kept a full-disk failure of a global index's rebuild until its next election | It repeats the rebuild |
+| 2 | A former spare that had lost its disk as primary never got its role back | [Spares](spares.md#a-former-spare-that-loses-its-disk-as-primary) |
+| 1 | A crash: a write's `maxTimeMS` expired during a background read, its index was dropped, and the cursor then counted a use of that index | A moved cursor counts nothing |
+| 1 | A transaction wrote to a collection that had been absent, created, renamed and created again. No write was lost. | The router checks the name again |
+| 3 | Maintenance got one turn a second. The simulated scheduler's clock had run ahead, so the fastest commit had a negative latency and every later one was late. The third seed has the same stall, but was not traced. | An entry's age is at least zero |
+| 2 | The simulator crashed on a spare without a store | Fixed |
+| 2 | The fault model damaged a second disk while obsolete data on the first was still corrupt and the third member was behind. The set stopped, although all live data was readable. | The budget keeps such a member, and the manual's assumption names a member that has caught up |
+| 4 | Wrong expectations: history beyond `log_retention_ms`, code 96 after damage to obsolete data, a removed shard's spare, and a retired disk that was put back | The checkers and one fault |
+| 3 | **Open:** an overloaded shard served 420 to 423 of 1,500 requests in time, where 425 are required (70042578 on df5842af) | None |
