@@ -56,6 +56,9 @@ On a quiet guest, commit dcf7ef1b restored one shard at 205 MiB/s (191-211) and 
 They were measured only together, in two alternating runs with 200,000 shipments on 4 CPUs of a busy guest. Restores reached 119 and 125 MiB/s against 65 and 82, and roll-forwards 57,000 and 63,500 changes/s against 39,100 and 37,500.
 With 16 threads on those CPUs, 7 million small documents took 5.8 s and 571 MiB, against 13.9 s and 557 MiB.
 
+On another quiet guest, two runs of commit 2c98954 restored at 207 and 229 MiB/s, and rolled forward at 113,000 and 145,000 changes/s. So the restore's gain is small where CPUs are idle. Backups reached 150 and 174 MiB/s, which
+**misses** 200; two of their six seconds are the wait for the cut.
+
 ## A backup during a drop
 
 A backup omits a collection whose drop has begun, but the drop's event has the time of its end. A roll-forward to just before that event succeeded without the collection.

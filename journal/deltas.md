@@ -59,3 +59,5 @@ Compression was 36% of the samples with `$slice`. [Without the dictionary](compr
 
 The target is out of reach with `$slice` while the log holds the array. The loops and the log threads alone had 40% of the samples, which is six times an append to 8 events. Without `$slice`, no function has more than 6%, and
 the read threads have 25%, all for predecessors.
+
+On another quiet guest, commit 2c98954 took 51 and 291 µs, and 51 and 744 with `$slice`, as the mean of two runs. The ratios of 5.7 and 15 **miss** the target. That with `$slice` was 14 before, so these runs do not confirm the gain.

@@ -97,3 +97,13 @@ Commit dcf7ef1b on a quiet guest, whose hypervisor withheld 0.75 CPUs, with 1 Gi
 The I/O budget stayed above 190 MiB/s, so it was not the limit, and it does not keep the write p99 within 25 ms. A drain of so small a shard moves 64 MiB per round of the balancer, against 1 GiB at size.
 
 The donor now reads its next mebibyte while it sends the last, and charges its reads to its own I/O budget. Before, only the limit protected a donor's slow disk. The default became 64 MiB/s.
+
+Commit 2c98954 then had these figures on another guest, with 768 MiB. The gain of the second read alone is not known.
+
+| Limit | Move | Return |
+|---|---|---|
+| 40 MiB/s | 39; 4.8 / 10.1 | 39; 5.0 / 12.9 |
+| **64 MiB/s** | 62; 4.9 / 10.5 | 62; 5.4 / 13.7 |
+| None | 151; 5.3 / 14.7 | 138; 6.1 / 26.1 |
+
+The goal of 200 MiB/s is **missed**. A default of about 96 MiB/s may hold the latency targets too, but was not run on this commit, and the first table is at their edge.

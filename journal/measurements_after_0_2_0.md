@@ -48,7 +48,7 @@ Each is one run. Where two figures are given, the second is of release 0.2.0.
 
 ## Backup and restore
 
-The goals were 200 MiB/s per shard for `backup` and for `restore`, and 25,000 changes/s per shard for `roll-forward`. All three were **missed**, at 108 MiB/s, 65 MiB/s and 24,200 changes/s.
+The goals were 200 MiB/s per shard for `backup` and for `restore`, and 25,000 changes/s per shard for `roll-forward`. All three were **missed**, at 108 MiB/s, 65 MiB/s and 24,200 changes/s, with commit 6aaca88 and three shards on one guest.
 
 ## Simulator seeds
 

@@ -120,8 +120,8 @@ Profiles of commit 3d34acb1 on 4 CPUs of a busy guest, in µs per operation of t
 | Log, purge and other threads | 9.5 | 10.3 |
 | All | 68 | 65 |
 
-The cached cost is 36 µs, so the target of 1.3 times allows 47. Even free misses would not reach that. Write-backs, compactions and collections take 16 µs, and a cached run of a minute has almost none of them, because one memtable
-holds most of its writes. Outside compression, no function in user mode has more than 1.5% of the samples. What I examined:
+On a quiet guest, commit 2c98954 took 72 µs in the steady state against 48 cached. That is 1.5 times, and **misses** the target of 1.3. The loops had 11 of the added 24 µs, garbage collection 6, the read
+threads 4, and write-backs and compactions 3. I had guessed that a cached run has almost no write-backs; it had 5 µs of them. Outside compression, no function in user mode has more than 1.5% of the samples. What I examined:
 
 | Candidate | Share | Result |
 |---|---|---|
