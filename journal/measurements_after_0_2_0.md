@@ -29,6 +29,20 @@ did not show there. The aim of 2 times is **missed**.
 On a guest whose hypervisor withheld 6 to 10 CPUs, commit a2d9e45 took 135 µs (60.8 and 73.8) against 153 (69.5 and 83.8), only 1.14 times less. Both had a p99 above 100 ms, and the new members had
 started I/O threads, which took 15 µs. The dense quarter reached only 142,000 operations/s there.
 
+## The goals for the main job's cost
+
+The ratios are to release 0.2.0, with both built by `make build`. [The manual](../docs/performance.md#the-real-fan-out) has the commands.
+
+| Measure | Goal | Result |
+|---|---|---|
+| The slices, cached | 1.5 times less; the aim was 2 | 1.57, with 91 µs against 142. One of three runs of the router slice had a read p99 of 58 ms. The aim is **missed**. |
+| The slices with TLS and data of 4 times the memory | 1.8 times less | **Missed**: 1.57, with 183 µs against 287. With a later commit's members, from another guest, it would be 1.67. The read p99 was 13.2 and 11.9 ms. |
+| The dense quarter | 1.5 times less than 0.2.0 and than Valkey | **Missed**: 1.24 and 1.25. An earlier guest took 40 µs instead of 43.9. In runs this short, the one-time conversion of a member's heap to huge pages can fall into the measured period. |
+| 12 shards and 40 routers at 150,000/s | Confirms the slices | **Not confirmed**: 88.7 (88.3-89.6) µs against 109 (107-112), or 1.23. The hypervisor withheld 4 to 8 CPUs, and the read p99 was 86 and 143 ms. |
+| One saturated router | 40,000/s | 48,600 |
+| One key through 200 routers | 100,000 reads/s | Reached. The same run then tried 150,000 and reported the lower rate, so that missed the targets. |
+| The package's optimized build | | Not built or measured on this release. Its training has paced routers and members with TLS, but neither disk waits nor I/O threads. |
+
 ## Other runs
 
 Each is one run. Where two figures are given, the second is of release 0.2.0.

@@ -148,3 +148,6 @@ One shard served 12,500 operations/s to 11 routers on a busy host, with TLS and 
 | With both changes | 2,272 | 1,432 | 1.7 |
 
 Ending the I/O threads by an estimate of the loop's load without them, the loop's time plus half of theirs, was not built. The measured factor is between 0.3 and 0.8, so connections would move back and forth near the limit.
+
+I expected the two changes to end the I/O threads, and was **wrong**. On another quiet guest the slice then took 122 µs: loops 38.5, I/O threads 26.4, followers 15.8 and other threads 41.2. The loop and the threads together use 81% of a CPU, which is above the limit
+below which the threads end. Whether the loop alone would stay below it was not measured; `--variant io_thread_count=0` would show that. The threads are the largest known avoidable cost of this case.
