@@ -111,6 +111,10 @@ disturbed, so these are rough. Server CPU time per operation, in µs:
 | Global | 160 | 248 | 446 | 647 |
 | Global, unique | 357 | 218 | 483 | 715 |
 
+On a quiet guest, six shards at 8,000 operations/s took 84 µs per read, 216 per look-up (2.6 reads) and 514 per insert, against 301 without an index (commit 72115c1, one run).
+At [60 shards](../docs/performance.md#global-indexes) a look-up is 2.2 reads and an insert 1.2 plain ones. An update of another field took 659 µs against 606, but 710 with a local index, which does
+no more work for it, so one run does not resolve that difference.
+
 ## Deliberate bugs
 
 `tests/mutations/run.py` catches all five, without `--emphasize`:

@@ -30,7 +30,7 @@ export function listShapes(database, size) {
   const aggregate =
     (/** @type {Document[]} */ ...stages) =>
     () =>
-      shipments.aggregate(stages).toArray();
+      shipments.aggregate(stages, { allowDiskUse: true }).toArray();
   const aggregateUnordered =
     (/** @type {Document[]} */ ...stages) =>
     () =>
