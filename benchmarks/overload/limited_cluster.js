@@ -12,11 +12,13 @@ import { CpuQuota } from './cpu_quota.js';
  */
 
 const recoveryMs = 2000;
+// For this long after its election, a primary takes a queue for the election's backlog.
+const backlogMs = 3000;
 
 export class LimitedCluster {
   /** @type {CpuQuota[]} */
   #quotas = [];
-  #loadEndMs = -Infinity;
+  #nextLoadTimeMs = performance.now() + backlogMs;
 
   /**
    * @param {import('../../tests/harness/cluster.js').Cluster} cluster
@@ -83,8 +85,8 @@ export class LimitedCluster {
    */
   async runLoad(flags, injectFault) {
     const { warmup = 2, duration = Number(this.options.duration) } = flags;
-    // The previous run's overload must have ended.
-    await sleep(Math.max(0, this.#loadEndMs + recoveryMs - performance.now()));
+    // The previous run's overload, or the first election's backlog, must have ended.
+    await sleep(Math.max(0, this.#nextLoadTimeMs - performance.now()));
     const bench = this.startLoad({ warmup, duration, ...flags });
     await Promise.race([bench.waitUntilRunning(), bench.result]);
     const timer = setTimeout(
@@ -96,7 +98,7 @@ export class LimitedCluster {
       await injectFault();
     }
     await getReport(bench).finally(() => clearTimeout(timer));
-    this.#loadEndMs = performance.now();
+    this.#nextLoadTimeMs = performance.now() + recoveryMs;
     await this.setLimit(Number(this.options.quota));
     return JSON.parse(await readFile(path.join(this.cluster.directory, 'report.json'), 'utf8'));
   }
