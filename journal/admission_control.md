@@ -275,3 +275,17 @@ A saturated router with a quota of 0.3 on the busy host, at 300%, as a share of 
 | All of these | 39% and 57% | 64% and 70% |
 
 In 121 simulated overloads, the goodput at 300% was 94.5% on average and 87% at worst; a rare seed falls below the check's 85%. A target queue of at least 8 requests gave 94.4% and 88%.
+
+## Commit 2c98954
+
+[The manual](../docs/performance.md#overload) has the figures of one run on a quiet guest.
+
+- **The allowance for a backlog has a cost.** Each load began within a second of its cluster's election, so a pool-limited overload was not shed for 3 s, and the generator's own queue then lasted into the measurement.
+  The admitted p99 at 150% rose from 94-98 to 550-890 ms. On a busy host, the first measured second had 1,137 and 1,040 ms, against 252 and 65 after a wait of 3.5 s. The benchmark now waits; the manual has both.
+- With that wait, on a busy host, the p99 was still 97 to 279 ms. It counts from the scheduled time, so it may include the generator's queue from the first half second. Four routers did not remove that.
+- With back-off and 250 ms, 4,400 to 11,700 requests of a load still timed out. A retry that is admitted just before its deadline is wasted; the generator sends no `maxTimeMS`, and routers do not use it for admission.
+- **The limit that wound up was not the main cause** beside a slow shard. With one router the others' p99 was 87 and 77 ms, against 65 and 36 before; with four it was 7.7 and 18.4. So the cause is in a router
+  that carries the whole load, but which of its queues is not established. The slow accepts of a saturated router are one suspect, because a pool grows just then.
+- With a third of the nodes killed, the last second before their return missed the latency targets; that run kept no series. On a busy host the read p99 of those nine seconds was 4 to 156 ms, with a median of 17, as before the kills.
+- The run at 60 shards with TLS ended without figures, because a node closed the connection of the benchmark's request for its metrics.
+- No run on a slow guest has repeated the refusals at 80%, and none on separate machines the 210 during partitions.
