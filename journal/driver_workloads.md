@@ -35,5 +35,13 @@ One run on a slow guest had release 0.2.0 at 0.88 of the CPU time for projection
 | Projection, the release first | 1.00, 0.89 | |
 | Projection, in random order | 0.93, 1.12, 0.99, 0.96, 1.04 | 1.06 |
 
-The scans' regression did not recur. That of projections recurs in a fixed order, and **its cause was not found**. It is not the size: documents of 3 KB gave 0.83. A request takes about three context switches, which lead
+On that host, the scans' regression did not recur. That of projections recurred in a fixed order, and its cause was not found. It is not the size: documents of 3 KB gave 0.83. A request takes about three context switches, which lead
 both profiles, and no function stands out. I suspected that the first binary of each turn pays for the order, but the release against itself does not show that, so the benchmark is unchanged.
+
+**On a quiet machine the slower projections did not reproduce.** This is 2c98954 with `benchmarks/driver_workloads.js --document-bytes 100000 --rounds 5`, once in each order of the binaries. The release against itself gave 1.02 to 1.05.
+
+| Workload | CPU time of release 0.2.0 / current, in each order |
+|---|---|
+| Projection | 1.02, 1.01 |
+| Read | 0.99, 1.01 |
+| Range scan | 1.49, 1.43 |

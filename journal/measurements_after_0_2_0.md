@@ -54,7 +54,7 @@ Each is one run. Where two figures are given, the second is of release 0.2.0.
 | a2d9e45, on the slow guest | Steady state at 4 times the memory: members' µs per operation | 128 against 277. Cached, it took 67, so the goal of 1.3 times that is **missed**. Each run had a read p99 of 61 to 104 ms. |
 | The same | Disk bytes per write; file bytes per document | 4,220 against 22,000; 1,030 against 1,770 |
 | The same | µs per cold document of a scan, an index build and a backup | 4.8, 13.7 and 17.8 against 6.3, 17.1 and 26.7 |
-| The same | 45 workloads through the Node driver, with one client | The release took 0.95 to 1.06 times the CPU time for 37 of them. Projections (0.88) and range scans (0.86) of large documents have become **slower**. |
+| The same | 45 workloads through the Node driver, with one client | The release took 0.95 to 1.06 times the CPU time for 37 of them. Projections (0.88) and range scans (0.86) of large documents were **slower** in this run. [Neither reproduced on a quiet machine](driver_workloads.md#projections-and-scans-of-large-documents): 1.01 to 1.02, and 1.43 to 1.49. |
 | 6a9bd73 | Steady state at 4 times the memory, on a quiet guest | 73 µs, with a p99 of 5.8 and 10.5 ms. Cached, it took 36, so the goal of 1.3 times that is **missed** there too. |
 | 6a9bd73 | 1,000 idle nodes without data | They started in 22 s and used 2.0 cores. The later phases exceeded the run's time limit. |
 | 6a9bd73 | A zone is lost at 45% of the capacity | No failed request; the longest took 280 ms. The read p99 was 10.5 to 11.3 ms before, during and after, which **misses** 10. |
