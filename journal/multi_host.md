@@ -349,7 +349,38 @@ with uneven machines at this size. The generators have a fourth core, so the clu
 One of its rehearsals on an overloaded host left a quarter of the requests failing after a simulated power cut, and I had deleted its logs. That script restarted members without waiting for the killed
 processes to end, so it may have skipped one. With the wait, nine of nine rehearsals recovered.
 
+Commit a0a1167 ran for 358 core-hours. [The manual](../docs/performance.md#separate-machines) has its table. **Answer: no.** Again no answer was wrong and no write was lost, and this time no fault needed an operator.
+
+| | First run | Second run |
+|---|---|---|
+| Operations/s without a fault | 742,785 | 747,887 |
+| Refusals | 4.3 million | 1.3 million |
+| Hand-overs from slow machines; transfers by the balancer | 8; 8 | 27; 78 |
+| Echo p50 / p99 | 13 / 97 ms | 13 / 285 ms |
+| Read p50 / p99 | 46 / 836 ms | 34 / 361 ms |
+| Median read of the slowest and the fastest shard | 120 and 23 ms | 56 and 27 ms |
+| Server cores | 103.6 | 103.4 |
+| A killed, paused or cut-off primary | 0.7 to 1.7 s | **1.0 to 2.4 s** |
+| A zone | 3.7 s | 3.8 s |
+
+The machines differ between the runs, and the changes to the planner, to the hand-over and to the generators were measured only together. The write target is met only because the echo's p99 tripled.
+
+| Miss | Cause | Evidence |
+|---|---|---|
+| Refusals and elections | A primary sheds while its host is slow, and then hands over. | 18 of the 27 hand-overs left five hosts, of which four lost 15 to 20% of their CPU time on average. The 12 s around each hand-over, 45% of the run, had 71% of the refusals. Half of all seconds had none. |
+| The same, repeated | **The balancer undoes the hand-overs.** A set's three hosts have three primaries, so a hand-over leaves one with two, and the balancer evens that out after the host's back-off. | 23 transfers went to a host that had lost a primary as slow, and one host lost six. With the new exchanges, a hand-over cost about three transfers, partly of healthy shards. |
+| Read p99 | Probably the tunnels. A read passes its primary's four times, because of the quorum, and an echo twice. Shedding shards add to the tail. | A `find` spent all of its mean of 34 ms waiting for the shard, and a log sync took 1.9 ms. The generator with the worst echo had a read p99 of 2.3 s, and those with the best 170 ms. The wait was not divided further. |
+| Cores | An operation costs more on these machines, and at this fan-out. | Routers took 57 µs, against 40 at a quarter and 50 in one host's slice with TLS. Members took 81 µs, against 59 at a quarter. The build was not the profile-guided one, and nothing was profiled. |
+| Stalls | Not the elections, which took 0.14 to 0.44 s. Probably the successor's backlog, on a host that already has a primary. | Requests of 2.1 s also occurred without a fault, so this run cannot show whether a stall stays within its shard. Why the stalls grew is not established. Since the first run, a backlog waits for up to 3 s instead of being shed. |
+
+The capacity was about 1.17 million operations/s, so the steps offered 1.0, 1.4 and 1.9 times that, and the completed rate held. But 59 primaries handed over during the overload and its backlog, although the whole cluster was
+overloaded. With the generators' own backlog, the p99 of the last step was 9 s.
+
+The spares' copies of 0.73 GB took 76, 86 and 113 s, and each spare was promoted within 2 s, even under overload. So the first run's late promotion did not recur.
+
+The next step is one decision instead of two: the balancer should weigh each host by the load that its members report they can serve, and not count primaries. More hosts than three per group of sets would give it somewhere to go.
+
 ## Not tried
 
-- Any later commit at 60 shards. [failover_backlog.md](failover_backlog.md) continues this work.
+- The whole peak on dedicated machines with a real network, with 67 GB per shard, or with routers and clients in the lost zone.
 - Preferring, in an election, a successor whose machine has no primary.

@@ -56,3 +56,12 @@ for the quorum. Pacing adds its ticks to that. Two alternating runs each, at 6,0
 
 So the links take about 3 ms of a read, pacing about 3 ms, and the work and the benchmark's packet forwarders, which used half a core, the rest. No queue is involved. Later runs with periods of 1.5 and 1 ms
 had medians of 7.6 to 9.2 ms, and so showed little gain, but they did not alternate with these.
+
+On a quiet guest, the zone's loss then ran once with each of two periods. Neither had a failed request or used a spare.
+
+| `pacing_period_ms` | Read p99 before / without the zone / after, ms | Write p99, ms | Longest request |
+|---|---|---|---|
+| 3 | 11.3 / 11.1 / 10.6 | 17.3 / 16.9 / 16.3 | 261 ms |
+| 1.5 | 10.2 / 10.0 / 9.9 | 14.9 / 15.0 / 14.7 | 265 ms |
+
+So the loss does not change the latency, and halving the period gains only 1 ms. The target of 10 ms remains missed. A period of 0 was not run on the quiet guest.
