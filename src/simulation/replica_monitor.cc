@@ -1,8 +1,37 @@
 #include "simulation/replica_monitor.h"
 
+#include "messages/config_methods.h"
 #include "storage/store/store.h"
 
 namespace waybill::simulation {
+namespace {
+
+// A spare that has lost its disk runs without a replica until it gets its assignment again.
+bool is_free_spare(const Process& process) {
+  return process.is_running() && !process.is_running_member();
+}
+
+// True if the set's configuration lists a free spare, unless a linearizable read shows that the
+// catalog no longer lists `set_name`: a removed shard gets no assignments.
+Task<bool> is_assignment_pending(Cluster& cluster, std::string set_name) {
+  const Process* primary = cluster.find_primary(set_name);
+  if (primary == nullptr) co_return false;
+  const replication::MemberStatus status = primary->get_status();
+  const auto names_free_spare = [&](const replication::Member& entry) {
+    return is_free_spare(cluster.get_process(entry.name()));
+  };
+  if (std::ranges::none_of(status.replica_set().members(), names_free_spare)) co_return false;
+  messages::ListShardsRequest request;
+  request.set_is_linearizable(true);
+  const MonotonicTime deadline = cluster.get_client_runtime().get_deadline_after(2s);
+  const auto reply =
+      co_await cluster.get_set_client(config_set_name)
+          .call_primary_idempotent(messages::config_methods::list_shards, request, deadline);
+  co_return !reply.ok() ||
+      std::ranges::count(reply->shards(), set_name, &messages::ShardRecord::name) > 0;
+}
+
+}  // namespace
 
 ReplicaMonitor::ReplicaMonitor(Cluster& cluster, Recorder& recorder)
     : cluster_(cluster), recorder_(recorder), tasks_(cluster.get_client_runtime()) {
@@ -12,7 +41,11 @@ ReplicaMonitor::ReplicaMonitor(Cluster& cluster, Recorder& recorder)
 Task<bool> ReplicaMonitor::wait_for_convergence(MonotonicTime deadline) {
   Runtime& runtime = cluster_.get_client_runtime();
   for (const std::string& set_name : cluster_.get_set_names()) {
-    while (!has_converged(set_name)) {
+    while (true) {
+      if (has_converged(set_name)) {
+        const bool is_pending = co_await is_assignment_pending(cluster_, set_name);
+        if (!is_pending) break;
+      }
       if (runtime.get_monotonic_time() > deadline) co_return false;
       co_await sleep_for(runtime, 7ms);
     }
@@ -75,9 +108,8 @@ bool ReplicaMonitor::has_converged(const std::string& set_name) {
   const replication::MemberStatus status = primary->get_status();
   return std::ranges::all_of(status.replica_set().members(), [&](const replication::Member& entry) {
     Process& member = cluster_.get_process(entry.name());
-    // A spare that has lost its disk gets no assignment to a shard that has been removed.
-    if (member.is_running() && !member.is_running_member())
-      return recorder_.get_removed_shards().contains(set_name);
+    // The removal may have been refused or be incomplete; is_assignment_pending checks that.
+    if (is_free_spare(member)) return recorder_.get_removed_shards().contains(set_name);
     return member.is_serving() && member.get_status().applied_index() == status.last_index() &&
            member.can_read_store();
   });
