@@ -235,3 +235,10 @@ only that seed was run again.
 | 2 | The fault model damaged a second disk while obsolete data on the first was still corrupt and the third member was behind. The set stopped, although all live data was readable. | The budget keeps such a member, and the manual's assumption names a member that has caught up |
 | 4 | Wrong expectations: history beyond `log_retention_ms`, code 96 after damage to obsolete data, a removed shard's spare, and a retired disk that was put back | The checkers and one fault |
 | 3 | **Open:** an overloaded shard served 420 to 423 of 1,500 requests in time, where 425 are required (70042578 on df5842af) | None |
+
+**Open, not reproducible:** seed 71601450 left a config member `rebuilding` for 30 s after the faults, on 3d34acb1 with an uncommitted read-ahead in migrations. That binary was not kept. The seed passes on 3d34acb1 itself and on a
+current binary, but their traces differ, so that proves nothing. Seed 70005054 on 3d34acb1 has the same symptom in a shard. The suspected cause is the maintenance stall above, which fde63fc0 fixed; it was not confirmed for 71601450.
+No seed of 25,000 consecutive ones on a later binary failed.
+
+The convergence check accepted a free spare in any shard whose removal had been requested, even if it was refused or still draining. It now also requires that the catalog no longer lists the shard. 300 seeds with
+`--emphasize spares` pass (from 72000000); no test shows the stricter check failing.
