@@ -162,7 +162,10 @@ Task<Result<messages::ScanReply>> read_snapshot(Context& context, Dispatcher& di
 
 Task<Status> check_absent_in_snapshot(Context& context, std::string_view collection_name) {
   Transaction& transaction = *context.transaction;
-  if (transaction.absent_names.contains(collection_name)) co_return Status();
+  // A name in created_names has had a collection since the last check, so it needs another.
+  if (transaction.absent_names.contains(collection_name) &&
+      !transaction.created_names.contains(collection_name))
+    co_return Status();
   CO_RETURN_IF_ERROR(co_await check_name_history(context, collection_name));
   transaction.absent_names.emplace(collection_name);
   co_return Status();

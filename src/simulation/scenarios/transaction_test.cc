@@ -311,6 +311,20 @@ TEST_F(TransactionScenario, AWriteDoesNotCreateACollectionThatWasCreatedAndDropp
             ErrorCode::snapshot_unavailable);
 }
 
+TEST_F(TransactionScenario, AReadFailsAfterTheDropOfACollectionThatItsTransactionCreated) {
+  TransactionClient& client = start_transaction();
+  ASSERT_EQ(run_statement(client, "'insert': 'ledgers', 'documents': [{'_id': 5}]"), 0);
+  ASSERT_TRUE(run_plain("{'drop': 'ledgers'}").is_ok);
+  // Removes the collection from each router's cache, so that the read reaches no participant.
+  for (const int router_index : {0, 1}) {
+    ASSERT_TRUE(
+        run_task(
+            connect_client(router_index).administration.run_command("bank", "{'find': 'ledgers'}"))
+            .is_ok);
+  }
+  EXPECT_EQ(ErrorCode{run_statement(client, "'find': 'ledgers'")}, ErrorCode::snapshot_unavailable);
+}
+
 TEST_F(TransactionScenario, AWriteAbortsAnAbandonedTransaction) {
   TransactionClient& abandoned = write_transfer();
   EXPECT_EQ(ErrorCode{run_statement(start_transaction(), format_deposit(1, 1))},
