@@ -294,6 +294,7 @@ Each run had four CPUs of a busy host, and its disks in memory. The full ones to
 | bf190524 | 4, I/O threads always | 150 | 73,339 | 3,883 | 56 | 7,864 | Passed |
 | b9cf5ede | 5, caches of 8 MiB | 150 | 73,702 | 4,871 | 62 | 9,268 | Passed |
 | 977409f3 | 6 | 150 | 81,837 | 6,181 | 57 | 11,279 | Passed |
+| ca3d3bc2, the last change to the product | 9 | 150 | 102,291 | 6,310 | 60 | 12,049 | Passed |
 
 One run of 60 s used a server with six deliberate bugs at once. The last column is by reasoning, since they were not run apart. `transaction_roll_forward` and `long_documents` reported nothing in it, so only damaged
 histories have shown that they can fail.

@@ -83,3 +83,6 @@ A [group on the shard key](joins_and_spilling.md#a-group-on-the-shard-key) took 
 
 The whole benchmark then ran once at 300,000 shipments on that host, one system after the other, with equal answers. The median ratio was 0.50. The highest were 2.06 for a depot's newest 20, which **misses** 2
 because the winning sample is read twice, 1.82 for `distinct` of the customers, 1.55 for a depot's keyset page, and 1.34 for the `$in` of 10,000.
+
+At a million shipments on a quiet guest, the first attempt ended with MongoDB's error 292 for a `$group`, so the benchmark now passes `allowDiskUse`. [The second](../docs/performance.md#queries) **misses** both goals:
+the median is 0.53, `$sample` takes 13.8 times MongoDB's CPU time and `distinct` of the customers 10.8 times. Neither showed at 300,000 shipments, and neither was profiled.

@@ -239,7 +239,7 @@ only that seed was run again.
 **Open, not reproducible:** seed 71601450 left a config member `rebuilding` for 30 s after the faults, on 3d34acb1 with an uncommitted read-ahead in migrations. That binary was not kept. The seed passes on 3d34acb1 itself and on a
 current binary, but their traces differ, so that proves nothing. Seed 70005054 on 3d34acb1 has the same symptom in a shard. The suspected cause is the maintenance stall above, which fde63fc0 fixed; it was not confirmed for 71601450.
 
-Of 25,000 consecutive seeds on a later binary (from 70061000), one failed: 70079497. A transaction created a collection by writing to it, another client dropped it, and the transaction's next read returned no documents instead
+Another 40,000 seeds on 0a2f3e2b (from 70061000) complete the 100,000, although not on one commit. Two failed with the same symptom: 70079497, which was traced, and 70097028, which passes on ca3d3bc2. A transaction created a collection by writing to it, another client dropped it, and the transaction's next read returned no documents instead
 of an error. Its next write failed, so nothing was committed. The router had cached the result of its check that the name was absent at the snapshot. It now repeats the check for a name that has had a collection since.
 `AReadFailsAfterTheDropOfACollectionThatItsTransactionCreated` failed before the change.
 

@@ -304,9 +304,9 @@ const cases = {
     'a failure although the logs held the changes': [false, true].map((isTrimmed) => [
       { action: 'roll forward', keys: [], outcome: 'refused', output: 'has a gap', isTrimmed },
     ]),
-    'a refusal for a drop that ended before the backup': [25, 35].map((end) => [
+    'a refusal for a drop that ended before the backup': [8, 25].map((end) => [
       { action: 'backup', keys: [], start: 10, end: 30 },
-      { action: 'drop', start: 20, end },
+      { action: 'drop', start: 5, end },
       {
         ...{ action: 'roll forward', keys: [], outcome: 'refused' },
         output: 'the backup lacks test.churn, whose drop began before it',

@@ -121,7 +121,7 @@ function* checkAgainstStreams(streams, { before, collections }) {
 
 /**
  * Returns true if `output` refuses a time within a drop, and a drop of that collection may have
- * outlasted a backup.
+ * outlasted a backup's cut, which can lie anywhere between the backup's start and end.
  * @param {HistoryIndex} index
  * @param {string} output Of a failed roll-forward.
  */
@@ -132,7 +132,7 @@ function reportsUnfinishedDrop({ operations }, output) {
     ({ action, collection, start, end, outcome }) =>
       action === 'drop' &&
       collection === name &&
-      backups.some((backup) => start < backup.end && (end > backup.end || outcome === 'unknown')),
+      backups.some((backup) => start < backup.end && (end > backup.start || outcome === 'unknown')),
   );
 }
 
