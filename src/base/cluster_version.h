@@ -16,9 +16,10 @@ namespace waybill {
 enum class ClusterVersion : std::uint32_t {
   release_0_2 = 0,
   release_0_3 = 1,
+  release_0_4 = 2,
 };
 
-inline constexpr ClusterVersion newest_cluster_version = ClusterVersion::release_0_3;
+inline constexpr ClusterVersion newest_cluster_version = ClusterVersion::release_0_4;
 
 constexpr std::string_view get_cluster_version_name(ClusterVersion version) {
   switch (version) {
@@ -26,6 +27,8 @@ constexpr std::string_view get_cluster_version_name(ClusterVersion version) {
       return "0.2";
     case ClusterVersion::release_0_3:
       return "0.3";
+    case ClusterVersion::release_0_4:
+      return "0.4";
   }
   return "unknown";
 }
