@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
 # Builds released commits into build/peers/releases (or $WAYBILL_PEERS), for the upgrade tests.
-# Usage: scripts/build_releases.sh [COMMIT...]     The default is the previous release.
+# Usage: scripts/build_releases.sh [COMMIT...]     The default is releases 0.2.0 and 0.3.0.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-(($# > 0)) || set -- cb28899
+(($# > 0)) || set -- cb28899 ac39d7a7
 for commit in "$@"; do
   directory=${WAYBILL_PEERS:-$PWD/build/peers}/releases/$commit
   [[ -x $directory/waybill ]] && continue

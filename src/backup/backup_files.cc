@@ -1,6 +1,7 @@
 #include "backup/backup_files.h"
 
 #include "backup/compression.h"
+#include "backup/required_version.h"
 #include "base/bytes.h"
 #include "document/validation.h"
 
@@ -94,8 +95,11 @@ Status write_manifest(FileSystem& file_system, const std::string& directory,
                       const Manifest& manifest) {
   // The document files must have durable names before the manifest refers to them.
   RETURN_IF_ERROR(file_system.sync_directory(directory));
-  RETURN_IF_ERROR(write_record(file_system, get_manifest_path(directory), manifest,
-                               has_compressed_files(manifest)));
+  // A roll-forward across finalize-upgrade has plain files, but may have later features.
+  const bool requires_release_0_3 =
+      has_compressed_files(manifest) || find_release_0_3_feature(manifest);
+  RETURN_IF_ERROR(
+      write_record(file_system, get_manifest_path(directory), manifest, requires_release_0_3));
   RETURN_IF_ERROR(read_manifest(file_system, directory));
   return {};
 }

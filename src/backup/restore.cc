@@ -5,8 +5,10 @@
 #include "backup/backup.h"
 #include "backup/backup_files.h"
 #include "backup/collection_loader.h"
+#include "backup/required_version.h"
 #include "backup/shard_losses.h"
 #include "base/bytes.h"
+#include "base/cluster_version.h"
 #include "document/validation.h"
 #include "messages/collection_metadata.h"
 #include "messages/config_methods.h"
@@ -86,6 +88,7 @@ class CollectionRestore {
         expiry_policy_(expiry_policy),
         backup_(backup),
         metadata_(backup.metadata()),
+        shard_key_index_name_(query::make_shard_key_index(pattern).name),
         loader_(cluster, metadata_.name(), std::move(pattern)) {
     origin_.set_incarnation(metadata_.incarnation());
     origin_.set_backup_time(backup_time);
@@ -95,12 +98,18 @@ class CollectionRestore {
   Task<Status> run_steps(const std::string& directory, RestoreRecord::Collection& record,
                          const std::function<Task<Status>()>& save, Progress& progress) {
     const bool is_resumed = record.incarnation() != 0;
+    record.clear_notices();
     CO_RETURN_IF_ERROR(update_collation_versions(metadata_));
     progress.step = "creating " + metadata_.name();
     if (!is_resumed) {
       CO_RETURN_IF_ERROR(co_await save());
       CO_RETURN_IF_ERROR(co_await create_collection());
-      if (metadata_.is_sharded()) CO_RETURN_IF_ERROR(co_await place_ranges());
+      CO_RETURN_IF_ERROR(co_await bind_loader());
+      if (metadata_.is_sharded()) {
+        // The balancer would merge the empty ranges again.
+        CO_RETURN_IF_ERROR(co_await set_balancing(false));
+        CO_RETURN_IF_ERROR(co_await place_ranges());
+      }
     }
     CO_RETURN_IF_ERROR(co_await loader_.refresh_routing());
     if (is_resumed && loader_.get_incarnation() != IncarnationId{record.incarnation()}) {
@@ -117,12 +126,12 @@ class CollectionRestore {
         co_await loader_.load_files(backup_, {directory, progress, guard, record, is_resumed}));
     // An index may delete expired documents, which a resumed load must not insert again.
     CO_RETURN_IF_ERROR(co_await save());
-    CO_RETURN_IF_ERROR(apply_expiry_policy(guard.get_expired_count(), progress));
+    CO_RETURN_IF_ERROR(apply_expiry_policy(guard.get_expired_count(), record));
 
     progress.step = "indexing " + metadata_.name();
-    CO_RETURN_IF_ERROR(co_await create_indexes());
+    CO_RETURN_IF_ERROR(co_await create_indexes(is_resumed));
     CO_RETURN_IF_ERROR(co_await set_options());
-    CO_RETURN_IF_ERROR(co_await set_zone_ranges(progress));
+    CO_RETURN_IF_ERROR(co_await set_zone_ranges(record));
     if (metadata_.is_sharded() && !backup_.is_balancing_disabled())
       CO_RETURN_IF_ERROR(co_await set_balancing(true));
     record.clear_loaded_batch_counts();
@@ -149,9 +158,26 @@ class CollectionRestore {
     const auto pattern =
         document::ShardKeyPattern::parse(document::DocumentView(metadata_.shard_key()));
     if (pattern->has_hashed_prefix()) request.set_initial_range_count(1);
-    CO_RETURN_IF_ERROR(co_await run_command(cluster_, methods::shard_collection, request));
-    // The balancer would merge the empty ranges again.
-    co_return co_await set_balancing(false);
+    co_return co_await run_command(cluster_, methods::shard_collection, request);
+  }
+
+  Task<Result<messages::ListCollectionsReply>> list_collection() {
+    messages::ListCollectionsRequest request;
+    request.set_name(metadata_.name());
+    co_return co_await call_with_retries(cluster_.runtime, cluster_.config,
+                                         methods::list_collections, request);
+  }
+
+  // Gives the loader its incarnation. Fails if a client has replaced the created collection.
+  Task<Status> bind_loader() {
+    CO_RETURN_IF_ERROR(co_await loader_.refresh_routing());
+    CO_ASSIGN_OR_RETURN(const messages::ListCollectionsReply listed, co_await list_collection());
+    for (const messages::CollectionSummary& summary : listed.collections()) {
+      if (IncarnationId{summary.metadata().incarnation()} == loader_.get_incarnation())
+        co_return messages::check_origin(metadata_.name(), summary.origin(), origin_);
+    }
+    co_return make_error(ErrorCode::query_plan_killed, "{} was dropped during its restore",
+                         metadata_.name());
   }
 
   Task<Status> set_balancing(bool is_enabled) {
@@ -163,7 +189,6 @@ class CollectionRestore {
 
   // Moves one run of ranges to each shard before splitting it, so the number of moves is small.
   Task<Status> place_ranges() {
-    CO_RETURN_IF_ERROR(co_await loader_.refresh_routing());
     const std::vector<std::string> shard_names = loader_.get_available_shard_names();
     const std::vector<std::string> part_bounds = choose_part_bounds(backup_, shard_names.size());
     CO_RETURN_IF_ERROR(co_await split_ranges(part_bounds));
@@ -191,14 +216,14 @@ class CollectionRestore {
     co_return Status();
   }
 
-  Status apply_expiry_policy(std::uint64_t expired_count, Progress& progress) {
+  Status apply_expiry_policy(std::uint64_t expired_count, RestoreRecord::Collection& record) {
     if (expiry_policy_ == ExpiryPolicy::always ||
         (expiry_policy_ == ExpiryPolicy::unless_documents_expired && expired_count == 0)) {
       return {};
     }
     ASSIGN_OR_RETURN(const std::vector<std::string> commands, remove_expiry(metadata_));
     for (const std::string& command : commands) {
-      progress.notices.push_back(fmt::format(
+      record.add_notices(fmt::format(
           "A TTL index of {} is restored without expiry; {} documents have expired. To delete "
           "them and resume expiry, run {}",
           metadata_.name(), expired_count, command));
@@ -207,18 +232,19 @@ class CollectionRestore {
   }
 
   // Sharding adds an index on the shard key, for which the backup may have another name or options.
-  Task<Status> drop_unlisted_indexes() {
-    messages::ListCollectionsRequest query;
-    query.set_name(metadata_.name());
-    CO_ASSIGN_OR_RETURN(const messages::ListCollectionsReply listed,
-                        co_await call_with_retries(cluster_.runtime, cluster_.config,
-                                                   methods::list_collections, query));
+  // An interrupted restore may have built an index with another expiry. Clients' indexes remain.
+  Task<Status> drop_unlisted_indexes(bool is_resumed) {
+    CO_ASSIGN_OR_RETURN(const messages::ListCollectionsReply listed, co_await list_collection());
     if (listed.collections().empty()) co_return Status();
     messages::DropIndexesRequest request;
     *request.mutable_collection() = loader_.make_reference();
     for (const routing::IndexDefinition& index : listed.collections(0).metadata().indexes()) {
-      if (std::ranges::count(metadata_.indexes(), index.specification(),
-                             &routing::IndexDefinition::specification) == 0) {
+      const auto& indexes = metadata_.indexes();
+      const bool is_own = (metadata_.is_sharded() && index.name() == shard_key_index_name_) ||
+                          (is_resumed && std::ranges::count(indexes, index.name(),
+                                                            &routing::IndexDefinition::name) > 0);
+      if (is_own && std::ranges::count(indexes, index.specification(),
+                                       &routing::IndexDefinition::specification) == 0) {
         request.add_index_ids(index.id());
       }
     }
@@ -227,7 +253,7 @@ class CollectionRestore {
   }
 
   // The zones of the shards belong to the cluster, so its operator assigns them.
-  Task<Status> set_zone_ranges(Progress& progress) {
+  Task<Status> set_zone_ranges(RestoreRecord::Collection& record) {
     std::set<std::string> missing_zones;
     for (const messages::ZoneRange& range : backup_.zone_ranges()) {
       messages::UpdateZoneRangeRequest request;
@@ -238,7 +264,7 @@ class CollectionRestore {
       if (!status.ok()) missing_zones.insert(range.zone());
     }
     for (const std::string& zone : missing_zones) {
-      progress.notices.push_back(
+      record.add_notices(
           fmt::format("{} is restored without its ranges of zone '{}', which has no shard here.",
                       metadata_.name(), zone));
     }
@@ -253,9 +279,9 @@ class CollectionRestore {
     co_return co_await run_command(cluster_, methods::modify_collection, request);
   }
 
-  Task<Status> create_indexes() {
+  Task<Status> create_indexes(bool is_resumed) {
     if (metadata_.indexes().empty()) co_return Status();
-    CO_RETURN_IF_ERROR(co_await drop_unlisted_indexes());
+    CO_RETURN_IF_ERROR(co_await drop_unlisted_indexes(is_resumed));
     messages::CreateIndexesRequest request;
     *request.mutable_collection() = loader_.make_reference();
     *request.mutable_indexes() = metadata_.indexes();
@@ -268,6 +294,7 @@ class CollectionRestore {
   const CollectionBackup& backup_;
   routing::CollectionMetadata metadata_;
   messages::BackupOrigin origin_;
+  std::string shard_key_index_name_;
   CollectionLoader loader_;
 };
 
@@ -325,6 +352,18 @@ Task<Status> check_no_conflict(ClusterAccess cluster, const Manifest& manifest,
   co_return Status();
 }
 
+Task<Status> check_cluster_version(ClusterAccess cluster, const Manifest& manifest) {
+  const std::optional<std::string> feature = find_release_0_3_feature(manifest);
+  if (!feature) co_return Status();
+  CO_ASSIGN_OR_RETURN(const messages::ListShardsReply shards,
+                      co_await list_current_shards(cluster));
+  if (ClusterVersion{shards.cluster_version()} >= ClusterVersion::release_0_3) co_return Status();
+  co_return make_error(ErrorCode::illegal_operation,
+                       "{} can be restored only after the upgrade; upgrade every node, and run "
+                       "'waybill cluster finalize-upgrade'",
+                       *feature);
+}
+
 Result<document::ShardKeyPattern> parse_shard_key(const CollectionBackup& backup) {
   RETURN_IF_ERROR(document::validate_document(backup.metadata().shard_key()));
   return document::ShardKeyPattern::parse(document::DocumentView(backup.metadata().shard_key()));
@@ -345,11 +384,15 @@ Task<Status> restore_collections(ClusterAccess cluster, const Manifest& manifest
     RestoreRecord::Collection& entry =
         (*record.mutable_collections())[backup.metadata().incarnation()];
     entry.set_name(backup.metadata().name());
-    if (entry.is_finished()) continue;
-    CO_ASSIGN_OR_RETURN(auto pattern, parse_shard_key(backup));
-    CollectionRestore restore(cluster, backup, manifest.time(), std::move(pattern),
-                              options.expiry_policy);
-    CO_RETURN_IF_ERROR(co_await restore.run_steps(options.directory, entry, save, progress));
+    Status status;
+    if (!entry.is_finished()) {
+      CO_ASSIGN_OR_RETURN(auto pattern, parse_shard_key(backup));
+      CollectionRestore restore(cluster, backup, manifest.time(), std::move(pattern),
+                                options.expiry_policy);
+      status = co_await restore.run_steps(options.directory, entry, save, progress);
+    }
+    std::ranges::copy(entry.notices(), std::back_inserter(progress.notices));
+    CO_RETURN_IF_ERROR(status);
   }
   co_return Status();
 }
@@ -390,6 +433,7 @@ Task<Status> restore_backup(ClusterAccess cluster, const Manifest& manifest,
   Runtime& runtime = cluster.runtime;
   const std::string& path = options.progress_path;
   progress.start_step("checking the cluster", count_bytes(manifest));
+  CO_RETURN_IF_ERROR(co_await check_cluster_version(cluster, manifest));
   CO_ASSIGN_OR_RETURN(RestoreRecord record, co_await load_record(cluster, manifest, path));
   CO_RETURN_IF_ERROR(co_await check_no_conflict(cluster, manifest, record));
   for (const std::string& name : manifest.database_names()) {

@@ -131,7 +131,7 @@ Status run_roll_forward(const Arguments& arguments) {
   if (interrupted_time) fmt::print("Continued the interrupted roll-forward.\n");
   fmt::print("Wrote {} collections and {} documents as of {}.\n", manifest.collections_size(),
              backup::count_documents(manifest), backup::format_time(options.end_time));
-  return {};
+  return backup::check_no_unfinished_drop(manifest);
 }
 
 Status run_prune(const Arguments& arguments) {

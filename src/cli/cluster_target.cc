@@ -6,8 +6,7 @@ namespace waybill::cli {
 
 CLI::Option* add_directory_option(CLI::App& command, ClusterTarget& target) {
   return command.add_option("--directory", target.directory, "A cluster on this host")
-      ->type_name("DIRECTORY")
-      ->check([](const std::string& path) { return path.empty() ? "the path is empty" : ""; });
+      ->type_name("DIRECTORY");
 }
 
 CLI::App& add_target_options(CLI::App& command, ClusterTarget& target) {

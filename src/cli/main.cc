@@ -8,9 +8,12 @@
 
 namespace {
 
-// Makes every option of the type DIRECTORY or FILE refuse a value that is not a local path.
-void require_local_paths(CLI::App& command) {
+// Makes every option refuse an empty value, which an unset shell variable produces, and every
+// option of the type DIRECTORY or FILE a value that is not a local path.
+void add_value_checks(CLI::App& command) {
   for (CLI::Option* option : command.get_options()) {
+    option->check(
+        [](const std::string& value) { return value.empty() ? "the value is empty" : ""; });
     const std::string type = option->get_type_name();
     if (!type.starts_with("DIRECTORY") && !type.starts_with("FILE")) continue;
     option->check([](const std::string& path) {
@@ -18,7 +21,7 @@ void require_local_paths(CLI::App& command) {
       return status.ok() ? "" : status.error().message;
     });
   }
-  for (CLI::App* subcommand : command.get_subcommands({})) require_local_paths(*subcommand);
+  for (CLI::App* subcommand : command.get_subcommands({})) add_value_checks(*subcommand);
 }
 
 }  // namespace
@@ -43,7 +46,7 @@ int main(int argc, char** argv) {
   bench::register_command(app, exit_code);
   simulation::register_command(app, exit_code);
   checker::register_command(app, exit_code);
-  require_local_paths(app);
+  add_value_checks(app);
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {

@@ -277,6 +277,14 @@ Status Administrator::register_shard(const replication::ReplicaSet& shard) {
 Status Administrator::reset_shard(const replication::ReplicaSet& successor,
                                   bool are_former_members_stopped) {
   ASSIGN_OR_RETURN(const messages::ListShardsReply list, list_current_shards());
+  // A config primary of release 0.2.0 would have the shard serve its lost ranges as empty.
+  if (ClusterVersion{list.cluster_version()} < ClusterVersion::release_0_3) {
+    return make_error(
+        ErrorCode::illegal_operation,
+        "a loss of ranges can be recorded only after the upgrade; upgrade every node, "
+        "and run 'waybill cluster finalize-upgrade --lost-shard {}'",
+        successor.name());
+  }
   RETURN_IF_ERROR(require_no_later_copy(successor));
   messages::AddShardRequest request;
   request.set_accepts_data_loss(true);

@@ -19,6 +19,17 @@ Status refuse_view(const routing::CollectionMetadata& metadata) {
                     metadata.name());
 }
 
+Status check_origin(std::string_view name, const BackupOrigin& actual,
+                    const BackupOrigin& expected) {
+  if (actual.backup_time() == expected.backup_time() &&
+      actual.incarnation() == expected.incarnation())
+    return {};
+  return make_error(ErrorCode::namespace_exists,
+                    "the collection {} has been created since the restore began; stop the "
+                    "application that uses it, and drop or rename it",
+                    name);
+}
+
 Result<std::vector<query::IndexSpecification>> parse_indexes(
     const routing::CollectionMetadata& metadata) {
   const document::DocumentView collation(metadata.collation());

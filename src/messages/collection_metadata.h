@@ -26,6 +26,11 @@ CollectionReference make_reference(const routing::CollectionMetadata& metadata);
 // Fails if the collection is a view, for a command that needs documents or indexes of its own.
 Status refuse_view(const routing::CollectionMetadata& metadata);
 
+// Fails unless the existing collection `name`, of origin `actual`, is the one that a restore of
+// `expected` has created.
+Status check_origin(std::string_view name, const BackupOrigin& actual,
+                    const BackupOrigin& expected);
+
 // Returns the index `_id_`, followed by the secondary indexes.
 Result<std::vector<query::IndexSpecification>> parse_indexes(
     const routing::CollectionMetadata& metadata);

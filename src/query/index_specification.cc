@@ -126,6 +126,12 @@ Status parse_collation(ValueView value, IndexSpecification& index, document::Bui
   return {};
 }
 
+// MongoDB accepts the options of geospatial indexes on any index.
+bool is_grid_option(std::string_view name) {
+  return name == "min" || name == "max" || name == "bits" || name == "finestIndexedLevel" ||
+         name == "coarsestIndexedLevel";
+}
+
 // Appends the option to `normalized`, or returns false if it is unknown.
 Result<bool> parse_option(const Field& option, IndexSpecification& index,
                           document::Builder& normalized) {
@@ -152,8 +158,7 @@ Result<bool> parse_option(const Field& option, IndexSpecification& index,
     }
     index.expire_after_seconds = value.to_int64();
     normalized.append_integer(name, value.to_int64());
-  } else if (name == "min" || name == "max" || name == "bits" || name == "finestIndexedLevel" ||
-             name == "coarsestIndexedLevel") {
+  } else if (is_grid_option(name)) {
     if (!value.is_number())
       return make_error(ErrorCode::type_mismatch, "The field '{}' must be a number", name);
     // The last three tune only the speed of MongoDB's cells.
@@ -349,6 +354,12 @@ std::string IndexSpecification::replace_option(std::string_view option, ValueVie
     if (field.name != option) builder.append_field(field);
   }
   return builder.append_value(option, value).finish();
+}
+
+bool IndexSpecification::requires_release_0_3() const {
+  bool is_required = is_global || has_derived_field() || !get_collation().is_simple();
+  for (const Field& option : DocumentView(document)) is_required |= is_grid_option(option.name);
+  return is_required;
 }
 
 Status IndexSpecification::check_collation_version() const {

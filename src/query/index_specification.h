@@ -71,6 +71,8 @@ struct IndexSpecification {
 
   // Such an index omits the documents that have no value for any derived field.
   bool has_derived_field() const { return std::ranges::any_of(fields, &IndexField::is_derived); }
+  // True if release 0.2.0 cannot parse `document`.
+  bool requires_release_0_3() const;
   Collation get_collation() const { return fields.front().collation; }
   // Fails if the index has, or would have, the keys of another version of ICU.
   Status check_collation_version() const;

@@ -28,6 +28,7 @@ BINARY_PATHS = {
         "WAYBILL_PREVIOUS": PEERS_DIRECTORY / "releases/cb28899/waybill",
     }.items()
 }
+RELEASE_0_3_PATH = PEERS_DIRECTORY / "releases/ac39d7a7/waybill"
 PORTS_PER_JOB = 400
 SCRIPT_TIMEOUT_S = 420
 
@@ -50,7 +51,7 @@ def read_cases() -> list[Case]:
 def find_missing_requirement(case: Case) -> str | None:
     is_met = {
         "root": os.geteuid() == 0,
-        "releases": all(path.exists() for path in BINARY_PATHS.values()),
+        "releases": all(path.exists() for path in [*BINARY_PATHS.values(), RELEASE_0_3_PATH]),
     }
     return next((name for name in case.requires if not is_met[name]), None)
 

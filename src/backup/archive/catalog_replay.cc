@@ -56,6 +56,8 @@ Status CatalogReplay::apply_collection(const config::CollectionChange& change, H
     unfinished_drops_.erase(incarnation);
   }
   if (record.has_tombstones()) {
+    if (!is_known && !record.is_rename_target())
+      omitted_drops_[incarnation] = record.metadata().name();
     // Clients see a rename's target until the rename replaces it.
     if (!record.is_rename_target()) collections_.erase(incarnation);
     return {};

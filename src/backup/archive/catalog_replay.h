@@ -42,6 +42,9 @@ class CatalogReplay {
   const std::map<std::uint64_t, std::string>& get_unfinished_drops() const {
     return unfinished_drops_;
   }
+  // By incarnation: the names of the collections that the backup lacks, and whose drop has ended
+  // since. Unlike Manifest::unfinished_drops, it needs nothing from the backup's writer.
+  const std::map<std::uint64_t, std::string>& get_omitted_drops() const { return omitted_drops_; }
   // Every replica set that has been a shard since the backup.
   const std::vector<Shard>& get_shards() const { return shards_; }
   // Returns a manifest without collections.
@@ -54,6 +57,7 @@ class CatalogReplay {
   std::string cluster_uuid_;
   std::map<std::uint64_t, Collection> collections_;
   std::map<std::uint64_t, std::string> unfinished_drops_;
+  std::map<std::uint64_t, std::string> omitted_drops_;
   std::vector<Shard> shards_;
   std::set<std::string> database_names_;
   std::map<std::string, messages::UserRecord> users_;

@@ -66,7 +66,10 @@ class RollForward : public std::enable_shared_from_this<RollForward> {
 
   Task<Result<Manifest>> run_steps() {
     CO_RETURN_IF_ERROR(replay_catalog());
-    if (!options_.accepts_unfinished_drop) CO_RETURN_IF_ERROR(check_no_unfinished_drop());
+    record_unfinished_drops();
+    // A selection of that collection would be empty.
+    if (!options_.accepts_unfinished_drop || !options_.collection.empty())
+      CO_RETURN_IF_ERROR(check_no_unfinished_drop(manifest_));
     CO_RETURN_IF_ERROR(select_collections());
     CO_ASSIGN_OR_RETURN(const bool is_resumed, resume_progress());
     if (!is_resumed) {
@@ -188,15 +191,24 @@ class RollForward : public std::enable_shared_from_this<RollForward> {
     return {};
   }
 
-  Status check_no_unfinished_drop() const {
-    for (const auto& [incarnation, name] : catalog_.get_unfinished_drops()) {
-      if (!options_.collection.empty() && options_.collection != name) continue;
-      return make_error(ErrorCode::invalid_options,
-                        "the backup lacks {}, whose drop began before it and ended after {}; "
-                        "start from an earlier backup, or choose another --collection",
-                        name, format_time(options_.end_time));
+  void record_unfinished_drops() {
+    if (base_.is_selection()) return;
+    std::map<std::uint64_t, std::string> drops = catalog_.get_unfinished_drops();
+    // Backups of release 0.2.0 and roll-forwards of 0.3.0 list none, so the rest of the archive
+    // must show them. A gap after end_time only ends this search.
+    CatalogReplay later_catalog = catalog_;
+    const std::string directory = get_config_directory(options_.archive, base_);
+    std::ignore =
+        read_archive(file_system_, directory, HybridTime{}, options_.end_time,
+                     find_archive_end(file_system_, directory).time,
+                     [&](const Change& change) { return later_catalog.apply_change(change); });
+    for (const auto& drop : later_catalog.get_omitted_drops()) {
+      if (!catalog_.get_omitted_drops().contains(drop.first)) drops.insert(drop);
     }
-    return {};
+    for (const auto& [incarnation, name] : drops) {
+      if (options_.collection.empty() || options_.collection == name)
+        (*manifest_.mutable_unfinished_drops())[incarnation] = name;
+    }
   }
 
   void record_last_entry_time(std::uint64_t set_id, HybridTime time) {
@@ -467,6 +479,16 @@ Task<Result<Manifest>> roll_forward(Runtime& runtime, Manifest manifest,
   }
   const auto job = std::make_shared<RollForward>(runtime, std::move(manifest), std::move(options));
   co_return co_await job->run_steps();
+}
+
+Status check_no_unfinished_drop(const Manifest& manifest) {
+  if (manifest.unfinished_drops().empty()) return {};
+  std::set<std::string_view> names;
+  for (const auto& [incarnation, name] : manifest.unfinished_drops()) names.insert(name);
+  return make_error(ErrorCode::invalid_options,
+                    "the backup lacks {}, whose drop began before it and had not ended at {}; "
+                    "start from an earlier backup, or choose another --collection",
+                    fmt::join(names, ", "), format_time(HybridTime{manifest.time()}));
 }
 
 Result<std::size_t> prune_archive(FileSystem& file_system, const Manifest& manifest,

@@ -37,6 +37,7 @@ struct RollForwardOptions {
   // The result holds exactly the changes up to this time.
   HybridTime end_time{};
   // Accepts the lack of a collection whose drop began before the backup and ends after `end_time`.
+  // The result's unfinished_drops then names it.
   bool accepts_unfinished_drop = true;
   // If not empty, the result holds only the collection that has this name at `end_time`.
   std::string collection;
@@ -58,6 +59,9 @@ Result<std::optional<HybridTime>> find_interrupted_end_time(FileSystem& file_sys
 // Writes the backup that would have been taken at options.end_time. Fails if the archive has a gap.
 Task<Result<Manifest>> roll_forward(Runtime& runtime, Manifest manifest,
                                     RollForwardOptions options);
+
+// Fails if the result of a roll-forward lacks a collection that still existed at its time.
+Status check_no_unfinished_drop(const Manifest& manifest);
 
 // Deletes the files of `archive` that no roll-forward of this backup, or of a later one, needs.
 // Returns their number. Blocks.

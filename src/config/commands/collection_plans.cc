@@ -253,8 +253,11 @@ Plan plan_sharding(const Catalog& catalog, const messages::ShardCollectionReques
   return change;
 }
 
-Plan add_origin(Plan plan, const messages::BackupOrigin& origin) {
+Plan add_origin(Plan plan, const Collection* existing, const messages::BackupOrigin& origin) {
   if (!plan.ok() || origin.backup_time() == 0) return plan;
+  if (existing != nullptr)
+    RETURN_IF_ERROR(
+        messages::check_origin(existing->get_name(), existing->record.origin(), origin));
   for (CollectionChange& collection : *plan->mutable_collections()) {
     if (collection.record().state() == CollectionRecord::CREATING)
       *collection.mutable_record()->mutable_origin() = origin;

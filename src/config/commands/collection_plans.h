@@ -32,7 +32,8 @@ Plan plan_sharding(const Catalog& catalog, const messages::ShardCollectionReques
                    HybridTime now, std::uint64_t& operation_id);
 
 // Records `origin`, unless it is empty, in the collection that `plan` creates.
-Plan add_origin(Plan plan, const messages::BackupOrigin& origin);
+// Fails if `existing`, which has the requested name, is of another origin.
+Plan add_origin(Plan plan, const Collection* existing, const messages::BackupOrigin& origin);
 
 // Goal: the incarnation is gone.
 Plan plan_drop(const Catalog& catalog, const messages::DropCollectionRequest& request);

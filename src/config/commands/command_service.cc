@@ -212,7 +212,7 @@ CommandService::ChangeReply CommandService::create_collection(
     return add_origin(
         plan_creation(catalog_, request.name(), context_.runtime.generate_hybrid_time(),
                       request.options(), request.collation()),
-        request.origin());
+        catalog_.find_collection(request.name()), request.origin());
   };
   return change_collection(request.name(),
                            {.identity = request.identity(),
@@ -235,7 +235,7 @@ CommandService::ChangeReply CommandService::shard_collection(
   const auto planner = [this, &request, operation_id = std::uint64_t{0}]() mutable {
     return add_origin(
         plan_sharding(catalog_, request, context_.runtime.generate_hybrid_time(), operation_id),
-        request.origin());
+        catalog_.find_collection(request.name()), request.origin());
   };
   CommandRunner::Command command{request.identity(), CommandKind::operation, planner};
   command.database = messages::get_database_part(request.name());
@@ -277,13 +277,6 @@ CommandService::ChangeReply CommandService::drop_indexes(
 
 CommandService::ChangeReply CommandService::modify_collection(
     const messages::ModifyCollectionRequest& request) {
-  // Routers check this too, but a restore does not.
-  if (!request.options_change().empty() &&
-      context_.log.get_replica().get_cluster_version() < ClusterVersion::release_0_3) {
-    CO_RETURN_IF_ERROR(context_.log.get_replica().check_primary());
-    co_return make_error(ErrorCode::illegal_operation,
-                         "a validator requires 'waybill cluster finalize-upgrade'");
-  }
   co_return co_await change_referenced(
       request, CommandKind::operation, [&](const Collection& collection) {
         return plan_collection_change(catalog_, collection, request);

@@ -37,17 +37,28 @@ void add_departure(MoveHistory& history, const std::string& min, const std::stri
   added.set_version(version);
 }
 
+void add_unknown_moves(MoveHistory& history, std::uint64_t max_version) {
+  const document::KeyInterval all_keys;
+  history.set_last_arrival_version(max_version);
+  add_departure(history, all_keys.min, all_keys.max, max_version);
+}
+
 }  // namespace
 
 MoveHistory get_move_history(const Collection& collection, const messages::ShardRecord& shard) {
   const auto& stored = collection.record.move_histories();
   const auto found = std::ranges::find(stored, shard.name(), &MoveHistory::shard_name);
-  if (found != stored.end()) return *found;
-  // Release 0.2.0 did not record its moves, but they raised the shard version.
+  MoveHistory history = found != stored.end() ? *found : make_unknown_history(shard.name(), 0);
+  std::uint64_t recorded_version =
+      std::max(collection.record.metadata().key_version(), history.last_arrival_version());
+  for (const MoveHistory::Departure& departure : history.departures())
+    recorded_version = std::max(recorded_version, departure.version());
+  // Release 0.2.0 keeps a stored history without adding its moves, but they raise the shard
+  // version.
   const std::uint64_t version =
       to_underlying(collection.get_table().get_shard_version(ShardId{shard.id()}));
-  return make_unknown_history(shard.name(),
-                              version > collection.record.metadata().key_version() ? version : 0);
+  if (version > recorded_version) add_unknown_moves(history, version);
+  return history;
 }
 
 void record_move(const Collection& collection, const messages::MigrationDescription& move,
@@ -67,9 +78,7 @@ void record_move(const Collection& collection, const messages::MigrationDescript
 MoveHistory make_unknown_history(const std::string& shard_name, std::uint64_t max_version) {
   MoveHistory history;
   history.set_shard_name(shard_name);
-  history.set_last_arrival_version(max_version);
-  const document::KeyInterval all_keys;
-  if (max_version != 0) add_departure(history, all_keys.min, all_keys.max, max_version);
+  if (max_version != 0) add_unknown_moves(history, max_version);
   return history;
 }
 

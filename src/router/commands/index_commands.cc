@@ -75,10 +75,11 @@ Task<Result<Specifications>> parse_new_indexes(Context& context) {
   CO_RETURN_IF_ERROR(arguments.finish());
   if (indexes.empty())
     co_return make_error(ErrorCode::bad_value, "Must specify at least one index to create");
-  for (const query::IndexSpecification& index : indexes)
-    CO_RETURN_IF_ERROR(co_await require_collation_support(context, index.get_collation()));
-  if (std::ranges::any_of(indexes, &query::IndexSpecification::has_derived_field))
-    CO_RETURN_IF_ERROR(co_await require_finalized_upgrade(context, "this type of index"));
+  for (const query::IndexSpecification& index : indexes) {
+    if (!index.requires_release_0_3()) continue;
+    const std::string feature = "the type or an option of the index " + index.name;
+    CO_RETURN_IF_ERROR(co_await require_finalized_upgrade(context, feature));
+  }
   co_return indexes;
 }
 
@@ -238,8 +239,6 @@ Task<Status> run_create_indexes(Context& context) {
   CO_RETURN_IF_ERROR(check_collection_is_writable(context.request.collection_name));
   CO_ASSIGN_OR_RETURN(const Specifications indexes, co_await parse_new_indexes(context));
   const bool has_global_index = std::ranges::any_of(indexes, &query::IndexSpecification::is_global);
-  if (has_global_index)
-    CO_RETURN_IF_ERROR(co_await require_finalized_upgrade(context, "a global index"));
   Task<Result<IndexCreation>> task =
       context.transaction ? define_indexes(context, indexes) : create_indexes(context, indexes);
   CO_ASSIGN_OR_RETURN(const IndexCreation creation, co_await task);

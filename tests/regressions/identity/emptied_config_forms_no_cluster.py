@@ -67,7 +67,7 @@ def case():
         deployment.wait_for_members("config")
         deployment.run("recover-config", "--yes", "--shard", format_shard(deployment, "shard0"))
         status = json.loads(deployment.run("status", "--json").stdout)
-        if (status["cluster_uuid"], status["cluster_version"]) != (cluster_uuid, "0.3"):
+        if (status["cluster_uuid"], status["cluster_version"]) != (cluster_uuid, "0.4"):
             return f"the recovered cluster has the status {status}"
         count = len(restart_router(deployment, timeoutMS=30000).test.parcels.distinct("_id"))
         return count != 100 and f"the recovered cluster has {count} of 100 documents"

@@ -88,7 +88,7 @@ def check_previous_release_refused(deployment):
     deployment.binary = PREVIOUS_BINARY
     for member in (deployment.sets["config"][0], deployment.sets["shard1"][0]):
         member.stop(signal.SIGTERM)
-        if member.start().process.wait(60) == 0 or "format 2" not in member.read_log():
+        if member.start().process.wait(60) == 0 or "format 3" not in member.read_log():
             return f"the previous release did not refuse the data directory of {member.name}"
     router = deployment.routers[1]
     router.stop()
@@ -158,7 +158,7 @@ def case():
         if tomllib.loads(deployment.run("finalize-upgrade").stdout) != setting:
             return "a repeated finalize-upgrade printed another cluster_uuid"
         status = get_status(deployment)
-        if (status["cluster_version"], status["cluster_uuid"]) != ("0.3", setting["cluster_uuid"]):
+        if (status["cluster_version"], status["cluster_uuid"]) != ("0.4", setting["cluster_uuid"]):
             return f"after finalize-upgrade, the status is {status}"
         if violation := check_previous_release_refused(deployment):
             return violation

@@ -4,6 +4,7 @@ of the drop's change event, which roll-forward lists too.
 Expected: the result holds the collection, or the roll-forward fails. Any later time succeeds.
 Got: it succeeds without the collection.
 With `rename`, a renameCollection with dropTarget drops it.
+With `previous-backup`, the cluster and the backup are of release 0.2.0, which lists no such drop.
 --control takes the backup before the drop.
 """
 
@@ -20,6 +21,7 @@ from harness import IS_CONTROL, WAYBILL, run_case, run_waybill, wait_until
 from partitioned_router import enter_network_namespace
 
 PARTITION_S = 4
+BINARY = os.environ["WAYBILL_PREVIOUS"] if "previous-backup" in sys.argv else WAYBILL
 
 
 def roll_back_drop(deployment, archive_directory):
@@ -32,7 +34,7 @@ def roll_back_drop(deployment, archive_directory):
     backup_directory, output_directory = f"{deployment.root}/backup", f"{deployment.root}/output"
     backup_command = ["backup", *deployment.target_arguments, "--output", backup_directory]
     if IS_CONTROL:
-        run_waybill(*backup_command)
+        run_waybill(*backup_command, binary=BINARY)
     stream = parcels.watch()
     cut_config_from_shard(deployment, "shard2")
     threading.Timer(PARTITION_S, heal_partition).start()
@@ -41,7 +43,7 @@ def roll_back_drop(deployment, archive_directory):
     drop_thread.start()
     drop_thread.join(1)
     if not IS_CONTROL:
-        run_waybill(*backup_command)
+        run_waybill(*backup_command, binary=BINARY)
     drop_time = stream.next()["clusterTime"]
     command = ["roll-forward", "--input", backup_directory, "--archive", archive_directory]
 
@@ -69,10 +71,12 @@ def roll_back_drop(deployment, archive_directory):
 
 
 def check_roll_forward():
-    with Deployment(shard_count=3, uses_groups=True, balancer_enabled=False) as deployment:
+    with Deployment(
+        shard_count=3, uses_groups=True, binary=BINARY, balancer_enabled=False
+    ) as deployment:
         archive_directory = f"{deployment.root}/archive"
         os.mkdir(archive_directory)
-        command = [WAYBILL, "archive", *deployment.target_arguments, "--output", archive_directory]
+        command = [BINARY, "archive", *deployment.target_arguments, "--output", archive_directory]
         archiver = subprocess.Popen(command, stderr=subprocess.DEVNULL)
         try:
             return roll_back_drop(deployment, archive_directory)

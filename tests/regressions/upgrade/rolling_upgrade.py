@@ -1,6 +1,6 @@
-"""Upgrades a cluster of the previous release one node at a time, under writes and catalog commands.
+"""Upgrades a cluster of 0.2.0, or of 0.3.0, one node at a time under writes and catalog commands.
 
-Usage: rolling_upgrade.py [routers_first|members_first] [--control]
+Usage: rolling_upgrade.py [routers_first|members_first] [ac39d7a7] [--control]
 
 While a set has both releases, each of them is primary in turn. Expected: no command fails, every
 increment applies once, the members agree, and the former release's resume token, backup and archive
@@ -17,8 +17,9 @@ from concurrent.futures import ThreadPoolExecutor
 from archive_support import Archiver, drain_stream, read_backup_documents, roll_forward, take_backup
 from deployment import Deployment
 from harness import BASE_PORT, IS_CONTROL, WAYBILL, run_case, run_waybill, wait_until
+from saved_state import get_release_binary
 
-PREVIOUS_BINARY = os.environ["WAYBILL_PREVIOUS"]
+PREVIOUS_BINARY = get_release_binary("ac39d7a7" if "ac39d7a7" in sys.argv else "cb28899")
 KEY_COUNT = 10
 
 

@@ -1,13 +1,12 @@
 """Upgrades, rolls back, upgrades again and finalizes, under the checked workload and range moves.
 
-Usage: rolling_upgrade_load.py [OPERATIONS_PER_SECOND]
+Usage: rolling_upgrade_load.py [OPERATIONS_PER_SECOND [ac39d7a7]]
 
 Each pass restarts one node at a time, in the manual's order. A last pass restarts the nodes in the
 new formats. Expected: no request fails, every answer is right, and the members agree.
 """
 
 import json
-import os
 import signal
 import subprocess
 import sys
@@ -16,8 +15,9 @@ import urllib.request
 
 from deployment import Deployment
 from harness import WAYBILL, run_case, run_waybill, wait_until
+from saved_state import get_release_binary
 
-PREVIOUS_BINARY = os.environ["WAYBILL_PREVIOUS"]
+PREVIOUS_BINARY = get_release_binary("ac39d7a7" if "ac39d7a7" in sys.argv else "cb28899")
 RATE = sys.argv[1] if len(sys.argv) > 1 else "2000"
 # Drivers look for a router that has returned at this interval.
 DRIVER_HEARTBEAT_S = 10
