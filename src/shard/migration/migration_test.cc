@@ -161,6 +161,24 @@ TEST_F(MigrationTest, FencePausesOnlyItsRangeAndOutlastsTimeAndRestart) {
   EXPECT_EQ(read_counter(0, 5).error().code, ErrorCode::unavailable);
 }
 
+TEST_F(MigrationTest, FenceHoldsRequestsWithoutKeysThatTheMoveCanOutdate) {
+  namespace methods = messages::shard_methods;
+  messages::GetRequest metadata_request;
+  messages::CollectionSizeRequest size_request;
+  *metadata_request.mutable_header() = *size_request.mutable_header() = make_header();
+  insert_documents(10);
+  ASSERT_EQ(prepare_move(0, upper_half_), OperationProgress::STATE_SUCCEEDED);
+  EXPECT_TRUE(call_shard(0, methods::get_documents, metadata_request).ok());
+  EXPECT_FALSE(call_shard(0, methods::get_collection_size, size_request).ok());
+  finish_move(false);
+  EXPECT_EQ(call_shard(0, methods::get_collection_size, size_request)->document_count(), 10);
+
+  ASSERT_EQ(prepare_move(0, {}), OperationProgress::STATE_SUCCEEDED);
+  EXPECT_FALSE(call_shard(0, methods::get_documents, metadata_request).ok());
+  finish_move(false);
+  EXPECT_TRUE(call_shard(0, methods::get_documents, metadata_request).ok());
+}
+
 TEST_F(MigrationTest, PreparedRecipientServesNothing) {
   insert_documents(10);
   ASSERT_EQ(prepare_move(0, upper_half_), OperationProgress::STATE_SUCCEEDED);

@@ -24,6 +24,11 @@ class IntervalSet {
   bool contains(std::string_view key) const;
   bool contains(const KeyInterval& interval) const;
   bool overlaps(const KeyInterval& interval) const;
+  // True if `interval` contains every key of this set.
+  bool is_within(const KeyInterval& interval) const {
+    return empty() || (interval.min <= max_by_min_.begin()->first &&
+                       max_by_min_.rbegin()->second <= interval.max);
+  }
   // Returns the part of an interval set that is in this set.
   std::vector<KeyInterval> intersect(std::span<const KeyInterval> intervals) const;
   std::vector<KeyInterval> get_intervals() const;

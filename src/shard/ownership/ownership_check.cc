@@ -9,13 +9,16 @@
 namespace waybill::shard {
 namespace {
 
-bool is_fenced(const KeyInterval& fence, const KeyAccess& access) {
+bool is_fenced(const KeyInterval& fence, const IntervalSet& owned, const KeyAccess& access) {
+  if (access.keys.empty() && access.intervals.empty()) {
+    // Only owners are told of a change of the metadata, and the move may have taken the last keys.
+    return access.restrict_to_owned || owned.is_within(fence);
+  }
   return std::ranges::any_of(access.keys, [&](auto key) { return fence.contains(key); }) ||
          std::ranges::any_of(access.intervals,
                              [&](const KeyInterval& interval) { return fence.overlaps(interval); });
 }
 
-// Without intervals, restrict_to_owned stands for all owned keys.
 bool is_lost(const IntervalSet& lost, const KeyAccess& access) {
   return (access.restrict_to_owned && access.intervals.empty()) ||
          std::ranges::any_of(access.keys, [&](auto key) { return lost.contains(key); }) ||
@@ -44,7 +47,7 @@ Verdict check_request(const Catalog& catalog, const messages::RequestHeader& hea
 
   if (!collection->record.has_current_keys()) return Verdict::fenced;
   const KeyInterval* fence = catalog.find_fence(incarnation, access.is_write);
-  if (fence != nullptr && is_fenced(*fence, access)) return Verdict::fenced;
+  if (fence != nullptr && is_fenced(*fence, collection->owned, access)) return Verdict::fenced;
 
   const bool is_router_ahead = header.shard_version() > shard_version;
   if (is_router_ahead && (access.restrict_to_owned || access.is_follower)) return Verdict::behind;

@@ -13,11 +13,12 @@
 
 namespace waybill::shard {
 
-// The keys that a request touches.
+// The keys that a request touches. One without any reads the collection's metadata.
 struct KeyAccess {
   absl::InlinedVector<std::string_view, 4> keys;
   std::span<const KeyInterval> intervals;
   // Touches only the owned part of `intervals`, so the router must know exactly what that is.
+  // Without keys and intervals, it touches all owned keys.
   bool restrict_to_owned = false;
   bool is_write = false;
   // A follower may not have applied a re-keying, so it never serves a higher version.
