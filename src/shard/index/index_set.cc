@@ -28,6 +28,10 @@ bool is_usable(const Index& index, const PlanRequest& request) {
          std::ranges::count(request.unusable_index_ids, index.get_id()) == 0;
 }
 
+Error make_dropped_index_error() {
+  return make_error(ErrorCode::query_plan_killed, "the index of this scan was dropped");
+}
+
 // Returns the merged plan of `index` if there is one, and otherwise its ordinary plan.
 ScoredPlan plan_index(const IndexPlanner& planner, const Index& index, const PlanRequest& request) {
   ScoredPlan plan = planner.plan_index_scan(index);
@@ -45,8 +49,10 @@ Result<IndexSet> IndexSet::compile(const routing::CollectionMetadata& metadata) 
   const auto add_index = [&set](std::uint64_t id,
                                 const IndexSpecification& specification) -> Status {
     set.specifications_.push_back(specification);
-    if (!query::needs_index_entries(specification, set.pattern_)) return {};
-    ASSIGN_OR_RETURN(set.indexes_.emplace_back(), Index::compile(id, specification, set.pattern_));
+    if (!specification.is_global && !query::needs_index_entries(specification, set.pattern_))
+      return {};
+    std::vector<Index>& indexes = specification.is_global ? set.global_indexes_ : set.indexes_;
+    ASSIGN_OR_RETURN(indexes.emplace_back(), Index::compile(id, specification, set.pattern_));
     return {};
   };
   RETURN_IF_ERROR(document::Collation::parse(DocumentView(metadata.collation())));
@@ -82,11 +88,13 @@ Result<const Index*> IndexSet::resolve_hint(const PlanRequest& request) const {
   const auto selected = query::find_index(request.hint, specifications_);
   if (!selected.ok()) return Error{ErrorCode::index_not_found, selected.error().message};
   if (const std::optional<std::size_t> position = *selected) {
-    const auto index = std::ranges::find_if(indexes_, [&](const Index& candidate) {
-      return candidate.get_specification().name == specifications_[*position].name;
+    const IndexSpecification& specification = specifications_[*position];
+    const std::vector<Index>& indexes = specification.is_global ? global_indexes_ : indexes_;
+    const auto index = std::ranges::find_if(indexes, [&](const Index& candidate) {
+      return candidate.get_specification().name == specification.name;
     });
-    if (index == indexes_.end()) return nullptr;
-    if (is_usable(*index, request)) return &*index;
+    if (index == indexes.end() && !specification.is_hidden) return nullptr;
+    if (index != indexes.end() && is_usable(*index, request)) return &*index;
     // `_id_` exists also while its entries are being built.
     if (*position == 0) return nullptr;
   }
@@ -141,12 +149,12 @@ Result<std::vector<ScanPlan>> IndexSet::list_plans(const PlanRequest& request) c
   const Index* index = nullptr;
   if (request.required_index_id.value_or(0) != 0) {
     const auto found = std::ranges::find(indexes_, *request.required_index_id, &Index::get_id);
-    if (found == indexes_.end() || found->has_incompatible_keys()) {
-      return make_error(ErrorCode::query_plan_killed, "the index of this scan was dropped");
-    }
+    if (found == indexes_.end() || found->has_incompatible_keys())
+      return make_dropped_index_error();
     index = &*found;
   } else if (!request.required_index_id && has_hint(request.hint)) {
     ASSIGN_OR_RETURN(index, resolve_hint(request));
+    if (index != nullptr && index->get_specification().is_global) index = nullptr;
   }
   std::vector<ScanPlan> plans;
   if (index != nullptr) {
@@ -155,6 +163,10 @@ Result<std::vector<ScanPlan>> IndexSet::list_plans(const PlanRequest& request) c
     // A router sends each window of keys with this hint.
     ScoredPlan key_scan =
         planner.plan_key_scan(pattern_, is_natural_hint(request.hint), request.allows_reversal);
+    const Result<const Index*> restricting_index = find_restricting_index(request);
+    // Only a later batch can fail here.
+    if (!restricting_index.ok()) return make_dropped_index_error();
+    key_scan.plan.restricting_index = *restricting_index;
     if (has_hint(request.hint) || indexes_.empty()) {
       plans.push_back(std::move(key_scan.plan));
     } else {

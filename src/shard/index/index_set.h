@@ -49,7 +49,7 @@ class IndexSet {
   std::vector<ExpiryFilter> get_expiry_filters(std::int64_t now_ms) const;
 
  private:
-  // Returns the hinted index, or null for the order of document keys.
+  // Returns the hinted index, which may be global, or null for one without entries anywhere.
   Result<const Index*> resolve_hint(const PlanRequest& request) const;
   // Returns those that a planner may choose without a hint.
   std::vector<const Index*> list_eligible_indexes(const PlanRequest& request) const;
@@ -59,6 +59,8 @@ class IndexSet {
 
   document::ShardKeyPattern pattern_;
   std::vector<Index> indexes_;
+  // Their entries are in other collections, so a scan only filters by them.
+  std::vector<Index> global_indexes_;
   // See IndexDefinition.is_build_uncommitted.
   std::vector<std::uint64_t> uncommitted_ids_;
   // Of every index, also those that the order of document keys serves.
