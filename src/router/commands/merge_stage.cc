@@ -34,15 +34,17 @@ struct MergedDocument {
 };
 using Batch = std::vector<MergedDocument>;
 
-// Sets or checks the fields of `on`, which must identify one document on one shard.
-Status resolve_paths(const routing::CollectionMetadata& metadata, document::Collation collation,
-                     MergeSpecification& merge) {
+// Sets or checks the fields of `on`, which must identify one document on one shard. Returns the
+// collation under which they are unique, or nullopt for the target's default.
+Result<std::optional<document::Collation>> resolve_paths(
+    const routing::CollectionMetadata& metadata, document::Collation collation,
+    MergeSpecification& merge) {
   ASSIGN_OR_RETURN(const auto pattern,
                    document::ShardKeyPattern::parse(DocumentView(metadata.shard_key())));
   std::set<std::string> key_paths{"_id"};
   for (const auto& field : pattern.get_fields()) key_paths.insert(field.path);
   if (merge.paths.empty()) merge.paths.assign(key_paths.begin(), key_paths.end());
-  if (std::ranges::equal(merge.paths, key_paths)) return {};
+  if (std::ranges::equal(merge.paths, key_paths)) return std::nullopt;
   // On a sharded collection, each unique index starts with the shard key.
   ASSIGN_OR_RETURN(const auto indexes, messages::parse_indexes(metadata));
   for (const query::IndexSpecification& index : indexes) {
@@ -50,7 +52,7 @@ Status resolve_paths(const routing::CollectionMetadata& metadata, document::Coll
     for (const query::IndexField& field : index.fields) index_paths.insert(field.path);
     if (index.is_unique && index.partial_filter.empty() && index.get_collation() == collation &&
         std::ranges::equal(merge.paths, index_paths)) {
-      return {};
+      return std::optional(collation);
     }
   }
   return make_error(no_unique_index,
@@ -95,7 +97,8 @@ struct Preparation {
 class MergeWriter {
  public:
   MergeWriter(Context& context, std::string target, MergeSpecification merge,
-              DocumentView let_variables, document::Collation collation, bool bypasses_validation)
+              DocumentView let_variables, std::optional<document::Collation> collation,
+              bool bypasses_validation)
       : context_(context),
         target_(std::move(target)),
         matched_action_(merge.matched_action),
@@ -206,7 +209,7 @@ class MergeWriter {
   MatchedAction matched_action_;
   UnmatchedAction unmatched_action_;
   DocumentView let_variables_;
-  document::Collation collation_;
+  std::optional<document::Collation> collation_;
   bool bypasses_validation_;
   // Shared with the job of a step, which outlives this object if the command is cancelled.
   std::shared_ptr<Preparation> preparation_;
@@ -250,12 +253,11 @@ Task<Status> run_merge_stage(Context& context, const QueryPlan& plan, DocumentSo
   metadata.set_name(target);
   metadata.set_shard_key(std::string(document::ShardKeyPattern().get_document().bytes()));
   if (!catalog.collections().empty()) metadata = catalog.collections(0).metadata();
-  CO_RETURN_IF_ERROR(resolve_paths(metadata, plan.get_collation(), merge));
+  CO_ASSIGN_OR_RETURN(const auto collation, resolve_paths(metadata, plan.get_collation(), merge));
 
   context.admission.is_bulk = true;
   MergeWriter writer(context, std::move(target), std::move(merge),
-                     DocumentView(plan.scan.let_variables()), plan.get_collation(),
-                     bypasses_validation);
+                     DocumentView(plan.scan.let_variables()), collation, bypasses_validation);
   Status status;
   while (status.ok() && !source.is_exhausted()) {
     std::vector<std::string> documents;
