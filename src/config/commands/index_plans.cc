@@ -217,6 +217,11 @@ Plan plan_collection_change(const Catalog& catalog, const Collection& collection
                             const messages::ModifyCollectionRequest& request) {
   RETURN_IF_ERROR(require_active(collection));
   CollectionMetadata metadata = collection.record.metadata();
+  if (request.has_expected_index_version() &&
+      request.expected_index_version() != metadata.index_version()) {
+    return make_error(ErrorCode::stale_routing, "{} has index_version={} instead of {}",
+                      metadata.name(), metadata.index_version(), request.expected_index_version());
+  }
   bool changes_expiry = false;
   if (request.index_id() != 0) {
     ASSIGN_OR_RETURN(changes_expiry, change_index(request, metadata));

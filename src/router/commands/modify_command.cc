@@ -110,6 +110,7 @@ Task<Status> modify_view(Context& context, DocumentView change) {
     messages::ModifyCollectionRequest request;
     *request.mutable_collection() = messages::make_reference(metadata);
     request.set_options_change(options.finish());
+    request.set_expected_index_version(metadata.index_version());
     CO_ASSIGN_OR_RETURN(const auto collation,
                         document::Collation::parse(DocumentView(metadata.collation())));
     CO_RETURN_IF_ERROR(
@@ -160,6 +161,8 @@ Task<Status> run_modify_collection(Context& context) {
     if (has_index) {
       CO_ASSIGN_OR_RETURN(change, parse_index_change(index_argument));
       CO_ASSIGN_OR_RETURN(old_index, select_changed_index(summary.metadata(), change, request));
+      // The reply states the former values.
+      request.set_expected_index_version(summary.metadata().index_version());
     }
     if (has_options || change.is_hidden)
       CO_RETURN_IF_ERROR(co_await require_finalized_upgrade(context, "this option of collMod"));
