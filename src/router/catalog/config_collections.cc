@@ -2,8 +2,10 @@
 
 #include "document/value.h"
 #include "router/catalog/catalog_documents.h"
+#include "router/catalog/collection_details.h"
 #include "router/dispatch/config_calls.h"
 #include "router/protocol/client_error.h"
+#include "router/read/document_source.h"
 #include "routing/routing_delta.h"
 
 namespace waybill::router {
@@ -74,35 +76,39 @@ Result<std::string> describe_range(const Services& services, const CollectionVie
       .finish();
 }
 
-Task<Status> append_ranges(Context& context, std::string name, Documents& documents) {
+// A DetailsReader. It omits the ranges of a collection that the filter's `uuid` excludes.
+Task<Result<std::optional<Documents>>> describe_ranges(Context& context, ValueView uuid,
+                                                       const messages::CollectionSummary& summary) {
+  const routing::CollectionMetadata& metadata = summary.metadata();
+  const bool is_excluded =
+      uuid.type() == BsonType::binary &&
+      uuid.as_binary() != make_collection_uuid(context.services, metadata.incarnation());
+  std::optional<Documents> documents(std::in_place);
+  if (!metadata.is_sharded() || is_excluded) co_return documents;
   CO_ASSIGN_OR_RETURN(const CollectionView view,
-                      co_await revalidate_collection(context, std::move(name)));
-  if (!view.exists() || !view.table->get_metadata().is_sharded()) co_return {};
+                      co_await revalidate_collection(context, metadata.name()));
+  if (!view.exists() || view.table->get_incarnation() != IncarnationId{metadata.incarnation()})
+    co_return std::nullopt;
   // A copy, because the table may change while this coroutine is suspended.
   const routing::RoutingDelta map = view.table->make_full_map();
   CO_RETURN_IF_ERROR(co_await list_shards(context));
   for (const routing::RangeRun& run : map.runs()) {
     for (int index = 0; index < run.shard_ids_size(); ++index) {
-      CO_ASSIGN_OR_RETURN(documents.emplace_back(),
+      CO_ASSIGN_OR_RETURN(documents->emplace_back(),
                           describe_range(context.services, view, routing::get_range(run, index)));
       co_await yield_if_needed(context.services.runtime);
     }
   }
-  co_return {};
+  co_return documents;
 }
 
 Task<Result<Documents>> read_chunks(Context& context, DocumentView filter) {
-  CO_ASSIGN_OR_RETURN(const auto catalog, co_await list_collections(context, ""));
-  const ValueView uuid = filter.get("uuid");
+  const DetailsReader<Documents> read_ranges =
+      std::bind_front(describe_ranges, std::ref(context), filter.get("uuid"));
+  CO_ASSIGN_OR_RETURN(auto collections,
+                      co_await list_detailed_collections(context, "", "", read_ranges));
   Documents documents;
-  for (const messages::CollectionSummary& collection : catalog.collections()) {
-    const routing::CollectionMetadata& metadata = collection.metadata();
-    const bool is_excluded =
-        uuid.type() == BsonType::binary &&
-        uuid.as_binary() != make_collection_uuid(context.services, metadata.incarnation());
-    if (!metadata.is_sharded() || is_excluded) continue;
-    CO_RETURN_IF_ERROR(co_await append_ranges(context, metadata.name(), documents));
-  }
+  for (auto& [summary, ranges] : collections) append_documents(std::move(ranges), documents);
   co_return documents;
 }
 

@@ -47,6 +47,27 @@ Task<std::optional<ShardSizes>> request_sizes(Context& context, Dispatcher& disp
   co_return sizes;
 }
 
+struct Measurement {
+  // Zero if the name has no collection.
+  IncarnationId incarnation{};
+  ShardSizes sizes;
+};
+
+Task<Result<Measurement>> measure_name(Context& context, std::string_view name,
+                                       bool includes_indexes) {
+  // Like a scan without a filter, which it usually precedes, this waits and is not refused.
+  context.admission.is_bulk = true;
+  Dispatcher dispatcher(context, name);
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const CollectionView view, co_await dispatcher.begin_attempt());
+    if (!view.exists()) co_return Measurement();
+    const IncarnationId incarnation = view.table->get_incarnation();
+    std::optional<ShardSizes> sizes =
+        co_await request_sizes(context, dispatcher, *view.table, includes_indexes);
+    if (sizes) co_return Measurement{incarnation, *std::move(sizes)};
+  }
+}
+
 // Returns the addresses of the shard's members, which unlike its primary outlast a failover.
 std::string format_hosts(Services& services, ShardId shard) {
   const ShardState* state = services.shards.find_shard(shard);
@@ -61,17 +82,12 @@ Task<Result<Documents>> run_index_statistics_stage(Context& context, ValueView o
   if (!options.is_identical(DocumentView().as_value()))
     co_return make_error(ErrorCode{28803}, "$indexStats requires an empty object");
   CO_RETURN_IF_ERROR(co_await require_finalized_upgrade(context, "$indexStats"));
-  const std::string& name = context.request.collection_name;
-  CO_ASSIGN_OR_RETURN(const auto catalog, co_await list_collections(context, "", name));
-  for (const messages::CollectionSummary& summary : catalog.collections())
-    CO_RETURN_IF_ERROR(messages::refuse_view(summary.metadata()));
-  if (catalog.collections().empty()) co_return Documents();
-  CO_ASSIGN_OR_RETURN(const auto indexes,
-                      messages::parse_indexes(catalog.collections(0).metadata()));
-  CO_ASSIGN_OR_RETURN(ShardSizes sizes,
-                      co_await measure_collection(context, name, /*includes_indexes=*/true));
+  CO_ASSIGN_OR_RETURN(auto collection,
+                      co_await measure_requested_collection(context, /*includes_indexes=*/true));
+  if (!collection) co_return Documents();
+  CO_ASSIGN_OR_RETURN(const auto indexes, messages::parse_indexes(collection->summary.metadata()));
   Documents documents;
-  for (auto& [shard, size] : sizes) {
+  for (auto& [shard, size] : collection->details) {
     for (const query::IndexSpecification& index : indexes) {
       documents.push_back(document::Builder()
                               .append_string("name", index.name)
@@ -106,14 +122,11 @@ Task<Result<Documents>> run_collection_statistics_stage(Context& context, Docume
   const std::int64_t scale = read_scale(storage_arguments);
   CO_RETURN_IF_ERROR(storage_arguments.finish());
   CO_RETURN_IF_ERROR(arguments.finish());
-  CO_ASSIGN_OR_RETURN(const auto catalog, co_await list_collections(context, "", name));
-  for (const messages::CollectionSummary& summary : catalog.collections())
-    CO_RETURN_IF_ERROR(messages::refuse_view(summary.metadata()));
-  if (catalog.collections().empty()) co_return make_namespace_not_found_error(name);
-  CO_ASSIGN_OR_RETURN(const ShardSizes sizes,
-                      co_await measure_collection(context, name, !storage_options.is_missing()));
+  CO_ASSIGN_OR_RETURN(const auto collection, co_await measure_requested_collection(
+                                                 context, !storage_options.is_missing()));
+  if (!collection) co_return make_namespace_not_found_error(name);
   Documents documents;
-  for (const auto& [shard, size] : sizes) {
+  for (const auto& [shard, size] : collection->details) {
     document::Builder builder;
     builder.append_string("ns", name)
         .append_string("shard", context.services.shards.get_shard_name(shard))
@@ -126,7 +139,7 @@ Task<Result<Documents>> run_collection_statistics_stage(Context& context, Docume
     }
     if (!storage_options.is_missing()) {
       append_storage_statistics(builder.begin_document("storageStats"), size,
-                                &catalog.collections(0).metadata(), scale);
+                                &collection->summary.metadata(), scale);
       builder.end_nested();
     }
     if (!count_options.is_missing()) builder.append_integer("count", size.count);
@@ -135,15 +148,20 @@ Task<Result<Documents>> run_collection_statistics_stage(Context& context, Docume
   co_return documents;
 }
 
+Task<Result<std::optional<ShardSizes>>> measure_if_sharded(
+    Context& context, const messages::CollectionSummary& summary) {
+  if (!summary.metadata().is_sharded()) co_return std::optional(ShardSizes());
+  co_return co_await measure_listed_collection(context, /*includes_indexes=*/false, summary);
+}
+
 Task<Result<Documents>> run_data_distribution_stage(Context& context) {
   CO_RETURN_IF_ERROR(auth::authorize(context, security::Privilege::cluster_admin, "admin"));
-  CO_ASSIGN_OR_RETURN(const auto catalog, co_await list_collections(context, ""));
+  const DetailsReader<ShardSizes> measure = std::bind_front(measure_if_sharded, std::ref(context));
+  CO_ASSIGN_OR_RETURN(const auto collections,
+                      co_await list_detailed_collections(context, "", "", measure));
   Documents documents;
-  for (const messages::CollectionSummary& collection : catalog.collections()) {
-    if (!collection.metadata().is_sharded()) continue;
-    CO_ASSIGN_OR_RETURN(const ShardSizes sizes,
-                        co_await measure_collection(context, collection.metadata().name(),
-                                                    /*includes_indexes=*/false));
+  for (const auto& [collection, sizes] : collections) {
+    if (sizes.empty()) continue;
     document::Builder builder;
     builder.append_string("ns", collection.metadata().name()).begin_array("shards");
     for (const auto& [shard, size] : sizes) {
@@ -178,16 +196,30 @@ std::int64_t DataSize::sum_index_bytes() const {
 
 Task<Result<ShardSizes>> measure_collection(Context& context, std::string_view name,
                                             bool includes_indexes) {
-  // Like a scan without a filter, which it usually precedes, this waits and is not refused.
-  context.admission.is_bulk = true;
-  Dispatcher dispatcher(context, name);
-  while (true) {
-    CO_ASSIGN_OR_RETURN(const CollectionView view, co_await dispatcher.begin_attempt());
-    if (!view.exists()) co_return ShardSizes();
-    std::optional<ShardSizes> sizes =
-        co_await request_sizes(context, dispatcher, *view.table, includes_indexes);
-    if (sizes) co_return std::move(*sizes);
-  }
+  CO_ASSIGN_OR_RETURN(Measurement measurement,
+                      co_await measure_name(context, name, includes_indexes));
+  co_return std::move(measurement.sizes);
+}
+
+Task<Result<std::optional<ShardSizes>>> measure_listed_collection(
+    Context& context, bool includes_indexes, const messages::CollectionSummary& summary) {
+  const routing::CollectionMetadata& metadata = summary.metadata();
+  if (metadata.is_view()) co_return std::optional(ShardSizes());
+  CO_ASSIGN_OR_RETURN(Measurement measurement,
+                      co_await measure_name(context, metadata.name(), includes_indexes));
+  if (measurement.incarnation != IncarnationId{metadata.incarnation()}) co_return std::nullopt;
+  co_return std::optional(std::move(measurement.sizes));
+}
+
+Task<Result<std::optional<DetailedCollection<ShardSizes>>>> measure_requested_collection(
+    Context& context, bool includes_indexes) {
+  const DetailsReader<ShardSizes> measure =
+      std::bind_front(measure_listed_collection, std::ref(context), includes_indexes);
+  CO_ASSIGN_OR_RETURN(auto collections, co_await list_detailed_collections(
+                                            context, "", context.request.collection_name, measure));
+  if (collections.empty()) co_return std::nullopt;
+  CO_RETURN_IF_ERROR(messages::refuse_view(collections.front().summary.metadata()));
+  co_return std::optional(std::move(collections.front()));
 }
 
 DataSize sum_sizes(const ShardSizes& sizes) {

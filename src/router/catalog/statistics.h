@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "router/catalog/collection_details.h"
 #include "router/context.h"
 
 namespace waybill::router {
@@ -31,6 +32,12 @@ using ShardSizes = std::map<ShardId, DataSize>;
 // Asks every owner under one routing table. Empty if the collection does not exist.
 Task<Result<ShardSizes>> measure_collection(Context& context, std::string_view name,
                                             bool includes_indexes);
+// The same as a DetailsReader.
+Task<Result<std::optional<ShardSizes>>> measure_listed_collection(
+    Context& context, bool includes_indexes, const messages::CollectionSummary& summary);
+// Returns the request's collection with its sizes, or nullopt if it is absent. Refuses a view.
+Task<Result<std::optional<DetailedCollection<ShardSizes>>>> measure_requested_collection(
+    Context& context, bool includes_indexes);
 DataSize sum_sizes(const ShardSizes& sizes);
 
 // Reads the argument `scale`, the divisor of reported sizes.

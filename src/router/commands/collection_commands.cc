@@ -1,5 +1,4 @@
 #include <map>
-#include <set>
 
 #include "messages/collection_metadata.h"
 #include "query/arithmetic.h"
@@ -42,29 +41,49 @@ std::string describe_collection(const Services& services,
       .finish();
 }
 
-// Returns the summed sizes of each database's collections. A collection with lost ranges has no
-// size: it adds its database to `incomplete_names`, or fails the call if that is null.
-Task<Result<std::map<std::string, ShardSizes>>> measure_databases(
-    Context& context, const messages::ListCollectionsReply& catalog, bool is_name_only,
-    std::set<std::string>* incomplete_names = nullptr) {
-  std::map<std::string, ShardSizes> databases;
-  for (const messages::CollectionSummary& collection : catalog.collections()) {
-    const std::string& name = collection.metadata().name();
-    if (!auth::authorize(context, security::Privilege::list, messages::get_database_part(name))
-             .ok())
-      continue;
-    ShardSizes& database = databases[std::string(messages::get_database_part(name))];
-    if (is_name_only) continue;
-    const Result<ShardSizes> sizes =
-        co_await measure_collection(context, name, /*includes_indexes=*/true);
-    if (!sizes.ok() && sizes.error().code == ErrorCode::range_lost && incomplete_names != nullptr) {
-      incomplete_names->emplace(messages::get_database_part(name));
-      continue;
-    }
-    CO_RETURN_IF_ERROR(sizes);
-    for (const auto& [shard, size] : *sizes) database[shard] += size;
-  }
-  co_return databases;
+// A DetailsReader that returns the result of describe_collection, or no bytes if `selected_name` is
+// another string.
+Task<Result<std::optional<std::string>>> read_description(
+    Context& context, ValueView selected_name, bool is_name_only,
+    const messages::CollectionSummary& summary) {
+  const routing::CollectionMetadata& metadata = summary.metadata();
+  if (selected_name.is_string() &&
+      selected_name.as_string() != messages::get_collection_part(metadata.name()))
+    co_return std::optional(std::string());
+  if (is_name_only || metadata.options().empty())
+    co_return std::optional(describe_collection(context.services, metadata, is_name_only));
+  // The list of a database omits the options, which can be large.
+  CO_ASSIGN_OR_RETURN(const auto single, co_await list_collections(context, "", metadata.name()));
+  if (single.collections().empty() ||
+      single.collections(0).metadata().incarnation() != metadata.incarnation())
+    co_return std::nullopt;
+  co_return std::optional(
+      describe_collection(context.services, single.collections(0).metadata(), false));
+}
+
+// Of one collection, or the sum of a database's.
+struct ListedSizes {
+  ShardSizes sizes;
+  // The user may list the database.
+  bool is_visible = false;
+  // Those of a collection with lost ranges are missing.
+  bool is_complete = true;
+};
+
+// A DetailsReader for listDatabases.
+Task<Result<std::optional<ListedSizes>>> read_listed_sizes(
+    Context& context, bool is_name_only, const messages::CollectionSummary& summary) {
+  const std::string_view database = messages::get_database_part(summary.metadata().name());
+  std::optional<ListedSizes> listed(std::in_place);
+  listed->is_visible = auth::authorize(context, security::Privilege::list, database).ok();
+  if (is_name_only || !listed->is_visible) co_return listed;
+  auto sizes = co_await measure_listed_collection(context, /*includes_indexes=*/true, summary);
+  listed->is_complete = sizes.ok() || sizes.error().code != ErrorCode::range_lost;
+  if (!listed->is_complete) co_return listed;
+  CO_RETURN_IF_ERROR(sizes);
+  if (!*sizes) co_return std::nullopt;
+  listed->sizes = **std::move(sizes);
+  co_return listed;
 }
 
 std::string describe_database(const Services& services, std::string_view name,
@@ -202,24 +221,13 @@ Task<Status> run_list_collections(Context& context) {
   request.arguments.get_boolean("authorizedCollections");
   CO_ASSIGN_OR_RETURN(const CursorOptions options, read_cursor_options(request.arguments));
   CO_RETURN_IF_ERROR(request.arguments.finish());
-  CO_ASSIGN_OR_RETURN(const auto catalog, co_await list_collections(context, request.database));
-  const ValueView selected_name = filter.get("name");
+  const DetailsReader<std::string> describe =
+      std::bind_front(read_description, std::ref(context), filter.get("name"), is_name_only);
+  CO_ASSIGN_OR_RETURN(auto collections,
+                      co_await list_detailed_collections(context, request.database, "", describe));
   std::vector<std::string> documents;
-  for (const messages::CollectionSummary& collection : catalog.collections()) {
-    const std::string& name = collection.metadata().name();
-    if (selected_name.is_string() &&
-        selected_name.as_string() != messages::get_collection_part(name))
-      continue;
-    if (is_name_only || collection.metadata().options().empty()) {
-      documents.push_back(
-          describe_collection(context.services, collection.metadata(), is_name_only));
-      continue;
-    }
-    // The list of a database omits the options, which can be large.
-    CO_ASSIGN_OR_RETURN(const auto single,
-                        co_await list_collections(context, request.database, name));
-    for (const messages::CollectionSummary& summary : single.collections())
-      documents.push_back(describe_collection(context.services, summary.metadata(), false));
+  for (auto& [summary, description] : collections) {
+    if (!description.empty()) documents.push_back(std::move(description));
   }
   CO_ASSIGN_OR_RETURN(documents, co_await filter_documents(context, std::string(filter.bytes()),
                                                            std::move(documents)));
@@ -234,15 +242,22 @@ Task<Status> run_list_databases(Context& context) {
   const bool is_name_only = arguments.get_boolean_or_number("nameOnly");
   arguments.get_boolean("authorizedDatabases");
   CO_RETURN_IF_ERROR(arguments.finish());
-  CO_ASSIGN_OR_RETURN(const auto catalog, co_await list_collections(context, ""));
-  std::set<std::string> incomplete_names;
-  CO_ASSIGN_OR_RETURN(const auto databases, co_await measure_databases(
-                                                context, catalog, is_name_only, &incomplete_names));
+  const DetailsReader<ListedSizes> measure =
+      std::bind_front(read_listed_sizes, std::ref(context), is_name_only);
+  CO_ASSIGN_OR_RETURN(const auto collections,
+                      co_await list_detailed_collections(context, "", "", measure));
+  std::map<std::string_view, ListedSizes> databases;
+  for (const auto& [summary, listed] : collections) {
+    if (!listed.is_visible) continue;
+    ListedSizes& database = databases[messages::get_database_part(summary.metadata().name())];
+    database.is_complete &= listed.is_complete;
+    for (const auto& [shard, size] : listed.sizes) database.sizes[shard] += size;
+  }
   std::vector<std::string> documents;
   documents.reserve(databases.size());
-  for (const auto& [name, sizes] : databases) {
-    documents.push_back(describe_database(context.services, name, sizes, is_name_only,
-                                          !incomplete_names.contains(name)));
+  for (const auto& [name, database] : databases) {
+    documents.push_back(describe_database(context.services, name, database.sizes, is_name_only,
+                                          database.is_complete));
   }
   CO_ASSIGN_OR_RETURN(documents, co_await filter_documents(context, std::string(filter.bytes()),
                                                            std::move(documents)));
@@ -264,19 +279,17 @@ Task<Status> run_collection_statistics(Context& context) {
   const std::string& name = context.request.collection_name;
   const std::int64_t scale = read_scale(context.request.arguments);
   CO_RETURN_IF_ERROR(context.request.arguments.finish());
-  CO_ASSIGN_OR_RETURN(const auto catalog, co_await list_collections(context, "", name));
-  CO_ASSIGN_OR_RETURN(const ShardSizes sizes,
-                      co_await measure_collection(context, name, /*includes_indexes=*/true));
-  const bool exists = !catalog.collections().empty();
-  const routing::CollectionMetadata* metadata =
-      exists ? &catalog.collections(0).metadata() : nullptr;
-  if (exists) CO_RETURN_IF_ERROR(messages::refuse_view(*metadata));
+  CO_ASSIGN_OR_RETURN(const auto collection,
+                      co_await measure_requested_collection(context, /*includes_indexes=*/true));
+  const bool exists = collection.has_value();
+  const routing::CollectionMetadata* metadata = exists ? &collection->summary.metadata() : nullptr;
+  const ShardSizes sizes = exists ? collection->details : ShardSizes();
   document::Builder& reply = context.reply;
   reply.append_string("ns", name).append_boolean("sharded", exists && metadata->is_sharded());
   append_storage_statistics(reply, sum_sizes(sizes), metadata, scale);
   reply
       .append_integer("nchunks",
-                      exists ? static_cast<std::int64_t>(catalog.collections(0).range_count()) : 0)
+                      exists ? static_cast<std::int64_t>(collection->summary.range_count()) : 0)
       .begin_document("shards");
   for (const auto& [shard, size] : sizes) {
     reply.begin_document(context.services.shards.get_shard_name(shard)).append_string("ns", name);
@@ -313,12 +326,15 @@ Task<Status> run_database_statistics(Context& context) {
   const std::int64_t scale = read_scale(context.request.arguments);
   context.request.arguments.refuse_fields({"freeStorage"});
   CO_RETURN_IF_ERROR(context.request.arguments.finish());
-  CO_ASSIGN_OR_RETURN(const auto catalog, co_await list_collections(context, database));
-  CO_ASSIGN_OR_RETURN(auto databases, co_await measure_databases(context, catalog, false));
-  const DataSize size = sum_sizes(databases[std::string(database)]);
+  const DetailsReader<ShardSizes> measure =
+      std::bind_front(measure_listed_collection, std::ref(context), /*includes_indexes=*/true);
+  CO_ASSIGN_OR_RETURN(const auto collections,
+                      co_await list_detailed_collections(context, database, "", measure));
+  DataSize size;
   std::int64_t index_count = 0;
   std::int64_t view_count = 0;
-  for (const auto& collection : catalog.collections()) {
+  for (const auto& [collection, sizes] : collections) {
+    size += sum_sizes(sizes);
     if (collection.metadata().is_view()) {
       ++view_count;
     } else {
@@ -329,7 +345,7 @@ Task<Status> run_database_statistics(Context& context) {
     return divisor == 0 ? 0 : static_cast<double>(bytes) / static_cast<double>(divisor);
   };
   context.reply.append_string("db", database)
-      .append_int64("collections", catalog.collections_size() - view_count)
+      .append_int64("collections", std::ssize(collections) - view_count)
       .append_int64("views", view_count)
       .append_int64("objects", size.count)
       .append_double("avgObjSize", divide(size.bytes, size.count))
