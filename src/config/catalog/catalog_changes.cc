@@ -23,7 +23,11 @@ Task<Status> decode_changes(const messages::ChangeSource& source, std::string_vi
   for (const CollectionChange& collection : entry.collections()) {
     if (!collection.record().has_tombstones()) continue;
     const std::string& name = collection.record().metadata().name();
-    Change& drop = add_change(Change::DROP, messages::is_in_scope(source.request, name));
+    // A view has no events, but a roll-forward can stop before its drop.
+    const bool is_listed =
+        !collection.record().metadata().is_view() || source.request.is_for_restore();
+    Change& drop =
+        add_change(Change::DROP, is_listed && messages::is_in_scope(source.request, name));
     drop.set_name(name);
     drop.set_is_rename_target(collection.record().is_rename_target());
   }

@@ -1,9 +1,13 @@
 #include "router/changes/change_event.h"
 
+#include <algorithm>
 #include <array>
 
+#include "document/compare.h"
 #include "messages/collection_metadata.h"
 #include "messages/transaction_id.h"
+#include "query/path_values.h"
+#include "router/catalog/views.h"
 #include "router/read/query_plan.h"
 
 namespace waybill::router {
@@ -29,6 +33,32 @@ void append_namespace(document::Builder& event, std::string_view field, std::str
   event.begin_document(field).append_string("db", database);
   if (database.size() < name.size()) event.append_string("coll", name.substr(database.size() + 1));
   event.end_nested();
+}
+
+// True if the fields of the event's key other than `_id` have the same bytes in `document`.
+bool has_shard_key_of(const Change& change, DocumentView document) {
+  return std::ranges::all_of(
+      DocumentView(change.document_key()), [&](const document::Field& field) {
+        if (field.name == "_id" || field.value.is_nullish()) return true;
+        const std::vector<ValueView> values = query::list_leaf_values(document, field.name);
+        return values.size() == 1 && document::are_values_equal(values.front(), field.value);
+      });
+}
+
+// Returns the first result of `plan` with the event's shard key, or no bytes.
+Task<Result<std::string>> find_document(Context& context, const QueryPlan& plan,
+                                        const Change& change) {
+  CO_ASSIGN_OR_RETURN(const std::unique_ptr<DocumentSource> source,
+                      co_await open_source(context, plan));
+  while (!source->is_exhausted()) {
+    std::vector<std::string> documents;
+    CO_RETURN_IF_ERROR(co_await source->fetch_documents(context, 1, documents));
+    for (std::string& document : documents) {
+      if (plan.collation || has_shard_key_of(change, DocumentView(document)))
+        co_return std::move(document);
+    }
+  }
+  co_return std::string();
 }
 
 }  // namespace
@@ -82,18 +112,24 @@ Task<Result<std::string>> look_up_document(Context& context, const Change& chang
   }
   QueryPlan plan{change.name()};
   plan.scan.set_filter(filter.finish());
-  CO_ASSIGN_OR_RETURN(const std::unique_ptr<DocumentSource> source,
-                      co_await open_source(context, plan));
-  std::vector<std::string> documents;
-  while (documents.empty() && !source->is_exhausted()) {
-    CO_RETURN_IF_ERROR(co_await source->fetch_documents(context, 1, documents));
+  const auto find_table = [&] {
+    routing::TablePointer table = context.services.routing_cache.find_table(change.name());
+    return table && table->get_incarnation() == IncarnationId{change.incarnation()} ? table
+                                                                                    : nullptr;
+  };
+  // The simple collation selects one shard.
+  Result<std::string> document = co_await find_document(context, plan, change);
+  if (const routing::TablePointer table = find_table();
+      table && document.ok() && document->empty() && !table->get_metadata().collation().empty()) {
+    // An `_id` that is equal under the default collation may have replaced the event's.
+    plan.collation.reset();
+    document = co_await find_document(context, plan, change);
   }
-  const routing::TablePointer table = context.services.routing_cache.find_table(change.name());
-  if (documents.empty() || table == nullptr ||
-      table->get_incarnation() != IncarnationId{change.incarnation()}) {
-    co_return std::string();
-  }
-  co_return std::move(documents.front());
+  // A view that has taken the name can refuse the collation.
+  const bool is_replaced = find_table() == nullptr &&
+                           (document.ok() || document.error().code == option_not_supported_on_view);
+  if (is_replaced) co_return std::string();
+  co_return document;
 }
 
 std::string build_invalidation_event(const ResumeToken& token) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "query/text/search.h"
 #include "router/auth/auth.h"
 
 namespace waybill::router {
@@ -60,7 +61,11 @@ Result<std::optional<ResumeToken>> read_start(Arguments& arguments) {
 Status check_change_stream_stages(DocumentView stages) {
   for (const auto& [index, stage] : stages) {
     if (!stage.is_document() || stage.as_document().empty()) continue;
-    const std::string_view name = stage.as_document().get_first_field().name;
+    const auto [name, operand] = stage.as_document().get_first_field();
+    if (name == "$match" && operand.is_document() &&
+        !query::text::find_text_operand(operand.as_document()).is_missing()) {
+      return make_error(ErrorCode{17313}, "$text is not permitted in a $changeStream pipeline");
+    }
     if (std::ranges::find(allowed_stages, name) == allowed_stages.end()) {
       return make_error(ErrorCode::illegal_operation,
                         "{} is not permitted in a $changeStream pipeline", name);
