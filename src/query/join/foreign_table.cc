@@ -1,5 +1,7 @@
 #include "query/join/foreign_table.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
 #include "document/key_encoding.h"
@@ -111,6 +113,30 @@ bool ForeignTable::request_value(ValueView value) {
 
 ForeignTable::Rows ForeignTable::get_value_rows(ValueView value) const {
   return lists_[values_.at(document::encode_key(value, context_.collation)).list_id];
+}
+
+std::vector<std::string_view> ForeignTable::list_matching_rows(
+    std::span<const ValueView> values) const {
+  if (values.size() == 1) {
+    const Rows rows = get_value_rows(values.front());
+    return {rows.begin(), rows.end()};
+  }
+  std::vector<std::string_view> rows;
+  absl::flat_hash_set<std::size_t> known_list_ids;
+  // The lists of one subquery share a stored row. Each subquery that has a document has all copies.
+  absl::flat_hash_set<const char*> known_rows;
+  absl::flat_hash_map<std::string_view, std::size_t> subquery_ids;
+  for (const ValueView value : values) {
+    const auto [list_id, subquery_id] = values_.at(document::encode_key(value, context_.collation));
+    if (!known_list_ids.insert(list_id).second) continue;
+    for (const std::string_view row : lists_[list_id]) {
+      if (known_rows.insert(row.data()).second &&
+          subquery_ids.try_emplace(row, subquery_id).first->second == subquery_id) {
+        rows.push_back(row);
+      }
+    }
+  }
+  return rows;
 }
 
 Result<std::size_t> ForeignTable::request_pipeline(std::string stages, DocumentView variables,

@@ -26,6 +26,9 @@ class ForeignTable {
   // Asks for the documents that match {path: {$eq: value}}. Returns false if it already has.
   bool request_value(ValueView value);
   Rows get_value_rows(ValueView value) const;
+  // Returns the documents that match any of the requested `values`. Each appears as often as the
+  // collection has it, which for a view can be more than once.
+  std::vector<std::string_view> list_matching_rows(std::span<const ValueView> values) const;
 
   // Asks for the results of a pipeline with these variables besides those of the context, and
   // returns their identifier. With `is_repeatable`, equal requests share them.

@@ -13,6 +13,7 @@ namespace waybill::query {
 namespace {
 
 constexpr ErrorCode results_too_large{40099};
+constexpr ErrorCode missing_id{40271};
 
 struct GraphSpecification {
   std::string_view collection;
@@ -89,7 +90,12 @@ class GraphLookup final : public Join {
         if (!known_values.insert(document::encode_key(value, specification_.collation)).second)
           continue;
         for (const std::string_view row : table_.get_value_rows(value)) {
-          if (is_connected(DocumentView(row), value)) visit_row(DocumentView(row), depth);
+          if (!is_connected(DocumentView(row), value)) continue;
+          if (DocumentView(row).get("_id").is_missing()) {
+            return make_error(missing_id, "$graphLookup needs an _id in each document of '{}'",
+                              get_collection());
+          }
+          visit_row(DocumentView(row), depth);
         }
       }
     }

@@ -71,6 +71,9 @@ Result<std::unique_ptr<Join>> compile_lookup(std::span<const Field> stages,
                                              const QueryContext& context);
 Result<std::unique_ptr<Join>> compile_graph_lookup(ValueView operand, const QueryContext& context);
 
+// False only if two runs of `stages` on the same documents have the same results.
+bool may_draw_random_numbers(DocumentView stages);
+
 // The collection and the pipeline of a $lookup or a $unionWith. They point into the stage.
 struct NestedPipeline {
   // Empty if `stages` starts with $documents.

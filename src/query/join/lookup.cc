@@ -1,7 +1,5 @@
 // $lookup, and the arguments of $unionWith.
 
-#include <absl/container/flat_hash_set.h>
-
 #include "query/aggregation/stage_analysis.h"
 #include "query/aggregation/stage_list.h"
 #include "query/expression/expression.h"
@@ -130,19 +128,7 @@ class Lookup final : public Join {
       const ForeignTable::Rows rows = table_.get_rows(list_ids_.front());
       return {rows.begin(), rows.end()};
     }
-    const std::vector<ValueView> values = list_local_values(input);
-    std::vector<std::string_view> rows;
-    absl::flat_hash_set<const std::string_view*> known_lists;
-    absl::flat_hash_set<std::string_view> known_rows;
-    for (const ValueView value : values) {
-      const ForeignTable::Rows list = table_.get_value_rows(value);
-      if (values.size() == 1) return {list.begin(), list.end()};
-      if (!known_lists.insert(list.data()).second) continue;
-      for (const std::string_view row : list) {
-        if (known_rows.insert(row).second) rows.push_back(row);
-      }
-    }
-    return rows;
+    return table_.list_matching_rows(list_local_values(input));
   }
 
   Status emit_rows(DocumentView input, ForeignTable::Rows rows,
@@ -191,6 +177,11 @@ Result<std::string> parse_path_argument(ValueView value) {
 }
 
 }  // namespace
+
+bool may_draw_random_numbers(DocumentView stages) {
+  return stages.bytes().find("$rand") != std::string_view::npos ||
+         stages.bytes().find("$sample") != std::string_view::npos;
+}
 
 Result<NestedPipeline> parse_lookup_pipeline(ValueView operand) {
   if (!operand.is_document())
@@ -266,8 +257,7 @@ Result<std::unique_ptr<Join>> compile_lookup(std::span<const Field> stages,
   ASSIGN_OR_RETURN(specification.output_path, parse_path_argument(arguments.get("as")));
   const std::string_view bytes = pipeline.stages.bytes();
   if (!pipeline.stages.empty() || specification.local_path.empty()) specification.stages = bytes;
-  specification.is_repeatable = bytes.find("$rand") == std::string_view::npos &&
-                                bytes.find("$sample") == std::string_view::npos;
+  specification.is_repeatable = !may_draw_random_numbers(pipeline.stages);
   for (const auto& [name, value] : arguments.get("let").as_document()) {
     ASSIGN_OR_RETURN(specification.variables.emplace_back(), parse_expression(value, context));
     specification.variables.back().field_name = name;

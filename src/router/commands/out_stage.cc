@@ -171,6 +171,9 @@ Task<Status> replace_target(Context& context, const routing::CollectionMetadata&
   Result<messages::CollectionChangeReply> reply =
       co_await call_config(context, methods::rename_collection, request);
   if (reply.ok()) {
+    // The time of the inserts precedes the rename.
+    context.observe_operation_time(
+        to_underlying(context.services.runtime.get_hybrid_clock().get_time()));
     co_await observe_collection_change(context, target.name(), *reply);
     co_return Status();
   }

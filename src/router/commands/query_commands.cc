@@ -22,6 +22,7 @@ Task<Status> reply_with_plan(Context& context, const QueryPlan& plan, CursorOpti
   CO_ASSIGN_OR_RETURN(std::unique_ptr<DocumentSource> source,
                       co_await open_source(context, plan, std::move(input)));
   auto cursor = std::make_unique<Cursor>(std::move(source), plan.skip, plan.limit);
+  cursor->set_partial_results_flag(plan.partial_results_flag);
   co_return co_await reply_with_cursor(context, std::move(cursor), options);
 }
 

@@ -67,7 +67,6 @@ class CollectionSource final : public DocumentSource {
   Status check_document(std::string_view document) const override {
     return source_->check_document(document);
   }
-  bool is_partial() const override { return source_->is_partial(); }
   bool is_exhausted() const override { return source_->is_exhausted(); }
   std::size_t get_buffered_bytes() const override {
     return source_->get_buffered_bytes() +
@@ -102,9 +101,11 @@ Task<Result<messages::GetReply>> read_view_options(Context& context, Dispatcher&
   messages::GetRequest request;
   dispatcher.fill_header(*view.table, shard, *request.mutable_header());
   request.set_returns_options(true);
+  if (!context.transaction)
+    co_return co_await dispatcher.call_for_read(method, shard, request, read);
+  CO_RETURN_IF_ERROR(co_await check_view_in_snapshot(context, dispatcher, shard, request));
   // A snapshot holds only documents.
-  if (context.transaction) co_return co_await dispatcher.call_primary(method, shard, request);
-  co_return co_await dispatcher.call_for_read(method, shard, request, read);
+  co_return co_await dispatcher.call_primary(method, shard, request);
 }
 
 // Returns the plan that reads the view's source. plan.default_collation is the view's.
@@ -125,6 +126,13 @@ Task<Result<QueryPlan>> expand_view(Context& context, QueryPlan plan, DocumentVi
   const std::string_view stages = options.get("pipeline").payload();
   if (scan.let_variables().empty() && stages.find("$$") != std::string_view::npos)
     scan.set_let_variables(pin_let_variables(context, {}));
+  if (plan.pinned_clock_offset && stages.find("$$NOW") != std::string_view::npos)
+    context.pinned_clock_offset = plan.pinned_clock_offset;
+  if (query::may_draw_random_numbers(DocumentView(stages))) {
+    for (EnclosingJoin* join = plan.enclosing_join.get(); join != nullptr;
+         join = join->parent.get())
+      join->has_random_view = true;
+  }
   query::PipelinePlan query{scan.filter(), scan.projection(), scan.sort(),
                             std::nullopt,  scan.stages(),     plan.router_stages};
   if (scan.limit() > 0)
@@ -153,8 +161,10 @@ Task<Result<QueryPlan>> resolve_plan(Context& context, QueryPlan plan) {
     if (!view.is_view()) co_return plan;
     Result<messages::GetReply> reply =
         co_await read_view_options(context, dispatcher, view, plan.read);
-    if (reply.ok())
+    if (reply.ok()) {
+      context.observe_operation_time(reply->operation_time());
       co_return co_await expand_view(context, std::move(plan), DocumentView(reply->options()));
+    }
     if (!is_internal_code(reply.error().code)) co_return std::move(reply).error();
     dispatcher.record_failure(std::move(reply).error());
   }

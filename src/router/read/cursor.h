@@ -54,7 +54,11 @@ class Cursor {
            (source_ == nullptr ? 0 : source_->get_buffered_bytes());
   }
 
-  bool is_partial() const { return source_ != nullptr && source_->is_partial(); }
+  // See QueryPlan::partial_results_flag.
+  void set_partial_results_flag(std::shared_ptr<const bool> flag) {
+    partial_results_flag_ = std::move(flag);
+  }
+  bool is_partial() const { return partial_results_flag_ && *partial_results_flag_; }
   bool is_tailable() const { return source_ != nullptr && source_->is_tailable(); }
   // Returns the postBatchResumeToken of a tailable cursor, and no bytes for any other.
   std::string get_resume_token() const {
@@ -72,6 +76,7 @@ class Cursor {
 
   CursorOrigin origin_;
   std::unique_ptr<DocumentSource> source_;
+  std::shared_ptr<const bool> partial_results_flag_;
   std::uint64_t skip_count_ = 0;
   std::optional<std::uint64_t> remaining_count_;
   // Fetched from the source. Each string holds one or more documents. Those before next_offset_ in

@@ -45,8 +45,6 @@ class DocumentSource {
   // Fails if a fetched document stands for an error, which counts only if the client is to receive
   // it.
   virtual Status check_document(std::string_view /*document*/) const { return {}; }
-  // True if it has omitted the documents of a shard that did not answer.
-  virtual bool is_partial() const { return false; }
   virtual bool is_exhausted() const = 0;
   virtual std::size_t get_buffered_bytes() const = 0;
 };

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <deque>
 
-#include "query/aggregation/stage_check.h"
 #include "router/dispatch/dispatcher.h"
 #include "router/evaluation.h"
 #include "router/read/evaluation_step.h"
@@ -14,12 +13,6 @@ namespace {
 
 constexpr std::size_t max_batch_input_count = 2048;
 constexpr std::size_t max_running_subquery_count = 16;
-
-bool may_have_subqueries(const query::PipelinePlan& plan) {
-  return std::ranges::any_of(DocumentView(plan.router_stages), [](const document::Field& stage) {
-    return query::is_router_stage(stage.value.as_document().get_first_field().name);
-  });
-}
 
 // One fetch from a subquery.
 struct SubqueryResults {
@@ -38,6 +31,10 @@ struct JoinState {
   Result<bool> advance() {
     if (phase == Phase::adding) return add_input();
     if (phase == Phase::emitting) return emit_output();
+    if (has_random_view && join->get_input_count() > 1) {
+      restart_batch(1);
+      return false;
+    }
     if (join->get_memory_bytes() > memory_limit_bytes / 4) {
       RETURN_IF_ERROR(reduce_memory());
       if (phase != Phase::querying || !output.empty()) return false;
@@ -46,7 +43,7 @@ struct JoinState {
     if (running_count + planned.size() < (is_nested ? 1 : max_running_subquery_count)) {
       ASSIGN_OR_RETURN(std::optional<query::Subquery> subquery, join->take_subquery());
       if (subquery) {
-        is_nested |= may_have_subqueries(subquery->plan);
+        is_nested |= may_have_subqueries(DocumentView(subquery->plan.router_stages));
         planned.push_back(*std::move(subquery));
         return true;
       }
@@ -57,7 +54,7 @@ struct JoinState {
   }
 
   Result<bool> add_input() {
-    if (pending.empty() || join->get_input_count() == batch_input_count ||
+    if (pending.empty() || join->get_input_count() == (has_random_view ? 1 : batch_input_count) ||
         join->get_memory_bytes() > memory_limit_bytes / 16) {
       phase = Phase::querying;
       return true;
@@ -99,7 +96,12 @@ struct JoinState {
                  ? Status()
                  : join->make_memory_error(memory_limit_bytes);
     }
-    batch_input_count = std::max<std::size_t>(join->get_input_count() / 8, 1);
+    restart_batch(std::max<std::size_t>(join->get_input_count() / 8, 1));
+    return {};
+  }
+
+  void restart_batch(std::size_t input_count) {
+    batch_input_count = input_count;
     std::deque<std::string> inputs = join->take_inputs();
     for (const std::string& input : inputs) pending_bytes += input.size();
     pending.insert(pending.begin(), std::move_iterator(inputs.begin()),
@@ -108,7 +110,6 @@ struct JoinState {
     planned.clear();
     running_count = 0;
     phase = Phase::adding;
-    return {};
   }
 
   bool needs_input() const { return join->get_input_count() == 0 && pending.empty(); }
@@ -126,6 +127,8 @@ struct JoinState {
   std::size_t running_count = 0;
   // Only the innermost join runs subqueries concurrently, or their number would be exponential.
   bool is_nested = false;
+  // See EnclosingJoin.
+  bool has_random_view = false;
   bool needs_fetch = false;
   std::vector<SubqueryResults> results;
   std::vector<std::string> output;
@@ -222,6 +225,7 @@ class JoinSource final : public DocumentSource {
     }
     const std::vector<Status> statuses = co_await await_calls(runtime_, std::move(fetches));
     for (Status status : statuses) CO_RETURN_IF_ERROR(std::move(status));
+    state.has_random_view = scope_.enclosing_join->has_random_view;
     fetched_bytes_ = 0;
     for (SubqueryResults& result : results) {
       for (const std::string& documents : result.documents) fetched_bytes_ += documents.size();
@@ -252,6 +256,7 @@ class JoinSource final : public DocumentSource {
 
 SourcePointer make_join_source(Context& context, QueryScope scope, std::string collection_name,
                                SourcePointer input, std::unique_ptr<query::Join> join) {
+  scope.enclosing_join = std::make_shared<EnclosingJoin>(false, std::move(scope.enclosing_join));
   return std::make_unique<JoinSource>(context, std::move(scope), std::move(collection_name),
                                       std::move(input), std::move(join));
 }

@@ -59,7 +59,6 @@ class NearScan final : public DocumentSource {
   Status check_document(std::string_view document) const override {
     return scan_->check_document(document);
   }
-  bool is_partial() const override { return scan_ && scan_->is_partial(); }
   bool is_exhausted() const override { return is_final_ && scan_ && scan_->is_exhausted(); }
   std::size_t get_buffered_bytes() const override {
     return 2 * filter_.size() + document_bytes_ + (scan_ ? scan_->get_buffered_bytes() : 0);

@@ -143,7 +143,8 @@ Result<QueryPlan> plan_find(Context& context) {
   }
   arguments.refuse_fields({"min", "max"});
   arguments.refuse_booleans({"tailable", "awaitData", "returnKey", "showRecordId"});
-  plan.allows_partial_results = arguments.get_boolean("allowPartialResults");
+  if (arguments.get_boolean("allowPartialResults"))
+    plan.partial_results_flag = std::make_shared<bool>(false);
   plan.allows_disk_use = read_disk_permission(arguments);
   // MongoDB ignores it too.
   arguments.get_boolean("oplogReplay");
@@ -225,18 +226,25 @@ Task<std::unique_ptr<ShardScan>> open_shard_scan(Context& context, const QueryPl
   auto source = std::make_unique<ShardScan>(context.services.runtime, plan.collection_name,
                                             plan.read, std::move(scan), plan.allows_disk_use);
   if (!plan.collation) source->assume_default_collation();
-  if (plan.allows_partial_results) source->allow_partial_results();
+  source->allow_partial_results(plan.partial_results_flag);
   co_return source;
 }
 
 Task<Result<std::unique_ptr<DocumentSource>>> open_router_stages(
     Context& context, const QueryPlan& plan, std::unique_ptr<DocumentSource> scan) {
   if (plan.router_stages.empty()) co_return scan;
-  const QueryScope scope{plan.collection_name.substr(0, plan.collection_name.find('.')),
-                         plan.read,
-                         {plan.scan.let_variables(), plan.get_collation()},
-                         plan.allows_disk_use,
-                         plan.view_depth};
+  std::string variables = plan.scan.let_variables();
+  // All views that the subqueries read must see one $$NOW.
+  if (variables.empty() && may_have_subqueries(DocumentView(plan.router_stages)))
+    variables = pin_let_variables(context, {});
+  const QueryScope scope{
+      plan.collection_name.substr(0, plan.collection_name.find('.')),
+      plan.read,
+      {std::move(variables), plan.get_collation()},
+      plan.allows_disk_use,
+      plan.view_depth,
+      plan.enclosing_join,
+      plan.pinned_clock_offset ? plan.pinned_clock_offset : context.pinned_clock_offset};
   co_return co_await open_stages(context, scope, std::move(scan), DocumentView(plan.router_stages));
 }
 

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "base/agreed_clock.h"
 #include "messages/shard.pb.h"
 #include "query/pipeline.h"
 #include "router/protocol/request.h"
@@ -13,6 +14,7 @@
 namespace waybill::router {
 
 class ShardScan;
+struct EnclosingJoin;
 
 // A find, count, distinct or aggregate command as a scan followed by steps on the router.
 struct QueryPlan {
@@ -26,7 +28,9 @@ struct QueryPlan {
   // See query::PipelinePlan.
   bool reads_collection = true;
   bool allows_disk_use = true;
-  bool allows_partial_results = false;
+  // Set if the results may be partial. Each scan of the plan or of a copy that omits a shard sets
+  // the flag, so no stage in between has to pass it on.
+  std::shared_ptr<bool> partial_results_flag;
   // Applied last.
   std::uint64_t skip = 0;
   std::optional<std::uint64_t> limit;
@@ -35,6 +39,9 @@ struct QueryPlan {
   document::Collation default_collation;
   // How many views have been replaced by their pipelines on the way to this plan.
   int view_depth = 0;
+  // For a subquery, see QueryScope.
+  std::shared_ptr<EnclosingJoin> enclosing_join;
+  std::optional<AgreedClock::Offset> pinned_clock_offset;
 
   document::Collation get_collation() const { return collation.value_or(default_collation); }
 };

@@ -170,12 +170,12 @@ Task<Status> ShardScan::advance_streams(Context& context, Dispatcher& dispatcher
 }
 
 bool ShardScan::abandon_failed_streams() {
-  if (!allows_partial_results_) return false;
+  if (!partial_results_flag_) return false;
   bool has_abandoned = false;
   for (ScanStream& stream : streams_) {
     if (!stream.has_failed || stream.is_complete) continue;
     stream.lease.reset();
-    stream.is_complete = has_abandoned = is_partial_ = true;
+    stream.is_complete = has_abandoned = *partial_results_flag_ = true;
   }
   return has_abandoned;
 }
@@ -211,7 +211,7 @@ Task<Status> ShardScan::plan_windows(Context& context) {
   is_ordered_ = !sort.empty();
   key_direction_ = sort.get_scan_direction(*view_.pattern);
   candidates_.reset();
-  if (has_global_index(context, view_) && !allows_partial_results_)
+  if (has_global_index(context, view_) && !partial_results_flag_)
     CO_RETURN_IF_ERROR(co_await look_up_candidates(context, collation));
   // A positional projection reads the filter, and so does the planner when there is a sort.
   can_omit_filter_ = windows_.is_exact() && has_free_plan && !is_ordered_ &&
@@ -223,7 +223,7 @@ Task<Status> ShardScan::plan_windows(Context& context) {
   // for an unavailable shard in each window.
   begins_with_few_ranges_ = is_ordered_ && key_direction_ && scan_.limit() > 0 && has_free_plan &&
                             scan_.stages().empty() && windows_.is_one_interval() &&
-                            !allows_partial_results_ && !candidates_;
+                            !partial_results_flag_ && !candidates_;
   opened_window_count_ = 0;
   co_return {};
 }
@@ -385,7 +385,8 @@ messages::ScanRequest ShardScan::make_request(const Dispatcher& dispatcher,
   messages::ScanRequest request = scan_;
   dispatcher.fill_header(*view_.table, stream.part.shard, *request.mutable_header());
   if (!can_omit_filter_) request.set_filter(get_window_filter());
-  if (windows_.is_divided() || begins_with_few_ranges_ || candidates_)
+  // The shard checks a client's hint, which can also exclude documents.
+  if (scan_.hint().empty() && (windows_.is_divided() || begins_with_few_ranges_ || candidates_))
     request.set_hint(KeyWindows::make_key_order_hint());
   request.set_is_filter_implied(windows_.is_exact());
   // The documents of a sole stream need no sort keys: they precede those of its successors.

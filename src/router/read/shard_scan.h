@@ -38,8 +38,10 @@ class ShardScan final : public DocumentSource {
   Task<Status> fetch_documents(Context& context, std::size_t requested_count,
                                std::vector<std::string>& output) override;
   void allow_packing() override { allows_packing_ = true; }
-  // A shard that the scan gives up on then ends only its own part.
-  void allow_partial_results() { allows_partial_results_ = true; }
+  // Unless `flag` is null, a shard that the scan gives up on ends only its own part, and sets it.
+  void allow_partial_results(std::shared_ptr<bool> flag) {
+    partial_results_flag_ = std::move(flag);
+  }
   // The scan then fails with plan_needs_resolution unless its collation is the collection's.
   void assume_default_collation() { assumes_default_collation_ = true; }
   // Lets the shards run `finishing_stages` while the collection's shard key is `pattern`.
@@ -48,7 +50,6 @@ class ShardScan final : public DocumentSource {
     finishing_pattern_ = std::move(pattern);
     scan_.set_finishing_stages(std::move(finishing_stages));
   }
-  bool is_partial() const override { return is_partial_; }
   Status check_document(std::string_view document) const override;
   bool is_exhausted() const override;
   std::size_t get_buffered_bytes() const override;
@@ -120,8 +121,7 @@ class ShardScan final : public DocumentSource {
   bool has_unsorted_stream_ = false;
   bool allows_packing_ = false;
   bool allows_disk_use_;
-  bool allows_partial_results_ = false;
-  bool is_partial_ = false;
+  std::shared_ptr<bool> partial_results_flag_;
   bool assumes_default_collation_ = false;
   // The direction in which key order is the requested one, if there is one.
   std::optional<document::Direction> key_direction_;

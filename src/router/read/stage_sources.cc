@@ -1,5 +1,7 @@
 #include "router/read/stage_sources.h"
 
+#include <algorithm>
+
 #include "query/aggregation/stage.h"
 #include "query/aggregation/stage_check.h"
 #include "query/aggregation/stage_list.h"
@@ -100,6 +102,12 @@ Task<Result<SourcePointer>> open_next_source(Context& context, const QueryScope&
 
 }  // namespace
 
+bool may_have_subqueries(DocumentView stages) {
+  return std::ranges::any_of(stages, [](const document::Field& stage) {
+    return query::is_router_stage(stage.value.as_document().get_first_field().name);
+  });
+}
+
 Task<Result<SourcePointer>> open_stages(Context& context, const QueryScope& scope,
                                         SourcePointer input, DocumentView stages) {
   CO_ASSIGN_OR_RETURN(const std::vector<document::Field> fields, query::get_stage_fields(stages));
@@ -126,6 +134,8 @@ Task<Result<SourcePointer>> open_subquery(Context& context, const QueryScope& sc
                  scope.read};
   plan.collation = scope.environment.collation;
   plan.view_depth = scope.view_depth;
+  plan.enclosing_join = scope.enclosing_join;
+  plan.pinned_clock_offset = scope.pinned_clock_offset;
   plan.allows_disk_use = scope.allows_disk_use;
   plan.scan.set_let_variables(std::move(subquery.let_variables));
   adopt_pipeline(std::move(subquery.plan), plan);

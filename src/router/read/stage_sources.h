@@ -16,6 +16,14 @@ namespace waybill::router {
 
 using SourcePointer = std::unique_ptr<DocumentSource>;
 
+// What subqueries report to their join.
+struct EnclosingJoin {
+  // A view that one of them reads draws random numbers, so no two input documents may share it.
+  bool has_random_view = false;
+  // Null unless the join is part of another's subquery.
+  std::shared_ptr<EnclosingJoin> parent;
+};
+
 // What a query passes on to its stages and their subqueries.
 struct QueryScope {
   std::string database;
@@ -23,7 +31,13 @@ struct QueryScope {
   StageEnvironment environment;
   bool allows_disk_use = true;
   int view_depth = 0;
+  std::shared_ptr<EnclosingJoin> enclosing_join;
+  // Of the first command, which pinned $$NOW. A later one may be the first to use it, in a view.
+  std::optional<AgreedClock::Offset> pinned_clock_offset;
 };
+
+// True if a stage of the BSON array `stages` can read a collection.
+bool may_have_subqueries(DocumentView stages);
 
 // `stages` is a BSON array that query::check_stages has accepted.
 Task<Result<SourcePointer>> open_stages(Context& context, const QueryScope& scope,

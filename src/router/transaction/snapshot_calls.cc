@@ -171,6 +171,15 @@ Task<Status> check_absent_in_snapshot(Context& context, std::string_view collect
   co_return Status();
 }
 
+Task<Status> check_view_in_snapshot(Context& context, Dispatcher& dispatcher, ShardId shard,
+                                    const messages::GetRequest& probe) {
+  Result<messages::GetReply> reply = co_await read_snapshot(context, dispatcher, shard, probe);
+  if (reply.ok()) co_return Status();
+  if (reply.error().code != ErrorCode::snapshot_unavailable) co_return std::move(reply).error();
+  // The view has been created, changed or moved since, and its latest definition applies.
+  co_return co_await check_name_history(context, dispatcher.get_collection_name());
+}
+
 Task<Status> check_participants(Context& context) {
   const Transaction& transaction = *context.transaction;
   std::vector<messages::SnapshotContext> requests(transaction.participants.size());

@@ -43,6 +43,11 @@ Task<Result<messages::ScanReply>> read_snapshot(Context& context, Dispatcher& di
 // For a name that has no collection now. Fails unless it had none at the snapshot's time.
 Task<Status> check_absent_in_snapshot(Context& context, std::string_view collection_name);
 
+// For a name that is a view now. Fails if it has been dropped or renamed since the snapshot's time.
+// `probe` is a request without keys for the view's `shard`.
+Task<Status> check_view_in_snapshot(Context& context, Dispatcher& dispatcher, ShardId shard,
+                                    const messages::GetRequest& probe);
+
 // Fails if a shard on which the transaction has written has aborted it.
 Task<Status> check_participants(Context& context);
 

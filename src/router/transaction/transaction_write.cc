@@ -247,6 +247,8 @@ void TransactionWriter::add_upsert(Requests& requests, const CollectionView& vie
 Task<Status> TransactionWriter::run_search(CollectionView view) {
   WriteStatement& statement = command_.statements[next_index_];
   Result<std::vector<std::string>> matches = co_await find_matches(view);
+  // A view has taken the name, which the next round finds.
+  if (!matches.ok() && matches.error().code == plan_needs_resolution) co_return Status();
   if (!matches.ok() && messages::fails_whole_command(matches.error().code))
     co_return std::move(matches).error();
   if (!matches.ok()) {

@@ -140,7 +140,7 @@ Progress WriteExecutor::run_rounds(Status task_status) {
     if (!advance_to_pending()) return {};
     if (!dispatcher_.try_begin_attempt(view_)) return dispatcher_.prepare_attempt();
     if (!view_.exists()) return handle_absent_collection();
-    if (view_.is_view()) return refuse_current_view(context_);
+    if (view_.is_view()) return refuse_view();
     if (!view_.get_collation().empty())
       RETURN_IF_ERROR(document::Collation::parse(view_.get_collation()));
     if (const WriteStatement& first = command_.statements[first_pending_index_];
@@ -498,19 +498,32 @@ Task<Status> WriteExecutor::handle_absent_collection() {
   co_return {};
 }
 
-Task<Result<bool>> WriteExecutor::create_absent_collection() {
-  if (context_.request.transaction_number) {
-    messages::ReadInheritedMarksRequest request;
-    request.set_name(context_.request.collection_name);
-    request.set_session(command_.identity.session);
-    CO_ASSIGN_OR_RETURN(
-        const messages::ReadMarksReply reply,
-        co_await call_config(context_, messages::config_methods::read_inherited_marks, request));
-    if (!reply.marks().empty() &&
-        reply.marks(0).transaction_number() >= command_.identity.transaction_number) {
-      co_return make_doubt_error();
-    }
+Task<Status> WriteExecutor::refuse_view() {
+  Status refusal = co_await refuse_current_view(context_);
+  if (refusal.ok() || is_internal_code(refusal.error().code)) co_return refusal;
+  if (std::ranges::any_of(command_.statements, &WriteStatement::is_in_doubt))
+    co_return make_doubt_error();
+  CO_RETURN_IF_ERROR(co_await check_inherited_mark());
+  co_return refusal;
+}
+
+Task<Status> WriteExecutor::check_inherited_mark() {
+  if (!context_.request.transaction_number) co_return Status();
+  messages::ReadInheritedMarksRequest request;
+  request.set_name(context_.request.collection_name);
+  request.set_session(command_.identity.session);
+  CO_ASSIGN_OR_RETURN(
+      const messages::ReadMarksReply reply,
+      co_await call_config(context_, messages::config_methods::read_inherited_marks, request));
+  if (!reply.marks().empty() &&
+      reply.marks(0).transaction_number() >= command_.identity.transaction_number) {
+    co_return make_doubt_error();
   }
+  co_return Status();
+}
+
+Task<Result<bool>> WriteExecutor::create_absent_collection() {
+  CO_RETURN_IF_ERROR(co_await check_inherited_mark());
   const Result<messages::CollectionChangeReply> change =
       co_await create_collection(context_, context_.request.collection_name);
   if (change.ok() || change.error().code == ErrorCode::exceeded_time_limit) co_return change.ok();

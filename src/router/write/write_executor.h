@@ -75,6 +75,10 @@ class WriteExecutor final : public Operation {
   Task<Status> agree_on_generated_values(const CollectionView& view);
   Task<Status> handle_absent_collection();
   // Fails without a creation if the command may have been applied before a drop or a rename.
+  // Succeeds if the name is no longer a view's.
+  Task<Status> refuse_view();
+  // Fails if a dropped collection of this name may have applied the command.
+  Task<Status> check_inherited_mark();
   // Returns false if the outcome of the creation is unknown; the next attempt looks the collection
   // up.
   Task<Result<bool>> create_absent_collection();
