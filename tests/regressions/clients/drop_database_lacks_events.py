@@ -3,9 +3,14 @@
 Trigger: a client inserts into the database while it is dropped, and so creates a collection again
 before the database's record is removed. The command succeeds, but has only its `drop` events.
 MongoDB 7.0.34 reports `dropDatabase` and `invalidate`. The control has no concurrent writer.
+
+With the argument `stall`, a shard is paused instead until the command has failed with code 262.
+Promise C2 says that the command then continues, but only the collections are dropped.
 """
 
 import contextlib
+import signal
+import sys
 import threading
 import time
 
@@ -59,5 +64,26 @@ def check_events():
     return None
 
 
+def check_stalled_drop():
+    with Cluster() as cluster:
+        database = cluster.connect().tenant
+        database.client.admin.command("shardCollection", "tenant.parcels", key={"_id": "hashed"})
+        stream = database.watch()
+        members = [] if IS_CONTROL else cluster.wait_for_members("shard1")
+        for member in members:
+            cluster.send_signal(member, signal.SIGSTOP)
+        reply = database.command("dropDatabase", 1, maxTimeMS=1500, check=False)
+        for member in members:
+            cluster.send_signal(member, signal.SIGCONT)
+        events = []
+        deadline = time.monotonic() + 10
+        while stream.alive and time.monotonic() < deadline:
+            if event := stream.try_next():
+                events.append(event["operationType"])
+    if events in ([], EXPECTED_EVENTS[1:]):
+        return None
+    return f"after code={reply.get('code')}: events={events}, expected={EXPECTED_EVENTS[1:]}"
+
+
 if __name__ == "__main__":
-    run_case(check_events)
+    run_case(check_stalled_drop if "stall" in sys.argv else check_events)

@@ -1,0 +1,50 @@
+"""docs/clients.md: after the label `NoWritesPerformed`, an application may repeat its write.
+
+Trigger: a driver sends a `bulk_write` of an update and an insert as two commands, and the insert's
+shard is down. The call fails with the second command's label, although the first was applied, so
+the application's repetition increments twice. The control inserts first.
+Corrected advice belongs in `can_repeat_call`.
+"""
+
+from harness import IS_CONTROL, Cluster, run_case
+from pymongo import InsertOne, UpdateOne
+from pymongo.errors import OperationFailure
+
+
+def can_repeat_call(error):
+    return error.code == 462 or error.has_error_label("NoWritesPerformed")
+
+
+def check_repetition():
+    with Cluster(shard_count=2, router_count=1, request_timeout_ms=2000) as cluster:
+        client = cluster.connect()
+        parcels = client.tracking.parcels
+        client.admin.command("balancerStop")
+        client.admin.command("enableSharding", "tracking", primaryShard="shard0")
+        client.admin.command("shardCollection", parcels.full_name, key={"_id": 1})
+        client.admin.command("split", parcels.full_name, middle={"_id": 5})
+        client.admin.command("moveRange", parcels.full_name, min={"_id": 5}, toShard="shard1")
+        parcels.insert_one({"_id": 1, "scan_count": 0})
+        requests = [UpdateOne({"_id": 1}, {"$inc": {"scan_count": 1}}), InsertOne({"_id": 9})]
+        if IS_CONTROL:
+            requests.reverse()
+        members = cluster.wait_for_members("shard1")
+        for member in members:
+            cluster.kill_node(member)
+        try:
+            parcels.bulk_write(requests)
+        except OperationFailure as error:
+            if not can_repeat_call(error):
+                return None
+        else:
+            raise RuntimeError("bulk_write succeeded while shard1 was down")
+        for member in members:
+            cluster.start_node(member)
+        cluster.wait_for_members("shard1")
+        parcels.bulk_write(requests)
+        scan_count = parcels.find_one({"_id": 1})["scan_count"]
+    return None if scan_count == 1 else f"scan_count={scan_count}, expected=1"
+
+
+if __name__ == "__main__":
+    run_case(check_repetition)
