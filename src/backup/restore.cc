@@ -66,13 +66,13 @@ std::vector<std::string> choose_part_bounds(const CollectionBackup& backup,
 Status update_collation_versions(routing::CollectionMetadata& metadata) {
   using document::DocumentView;
   ASSIGN_OR_RETURN(const auto collation,
-                   document::Collation::parse(DocumentView(metadata.collation())));
+                   document::parse_requested_collation(DocumentView(metadata.collation())));
   metadata.set_collation(collation.format_specification());
   for (routing::IndexDefinition& definition : *metadata.mutable_indexes()) {
     const DocumentView specification(definition.specification());
     ASSIGN_OR_RETURN(auto index, query::IndexSpecification::parse(specification));
     if (index.check_collation_version().ok()) continue;
-    ASSIGN_OR_RETURN(index, index.replace_collation(specification.get("collation").as_document()));
+    ASSIGN_OR_RETURN(index, index.adopt_collation_version());
     definition.set_specification(index.document);
   }
   return {};

@@ -1,6 +1,7 @@
 #include "document/collation.h"
 
 #include <unicode/ucol.h>
+#include <unicode/ures.h>
 #include <unicode/ustring.h>
 
 #include <algorithm>
@@ -12,13 +13,13 @@
 
 #include "base/check.h"
 #include "document/builder.h"
+#include "document/combining_marks.h"
 #include "document/json.h"
 #include "document/value.h"
 
 namespace waybill::document {
 namespace {
 
-constexpr std::string_view mongodb_collation_version = "57.1";
 constexpr std::string_view simple_locale = "simple";
 
 struct CollatorCloser {
@@ -62,6 +63,17 @@ constexpr Option strength{
     3,
     3,
     {UCOL_PRIMARY, UCOL_SECONDARY, UCOL_TERTIARY, UCOL_QUATERNARY, UCOL_IDENTICAL}};
+constexpr Option numeric_ordering{
+    "numericOrdering", BsonType::boolean, UCOL_NUMERIC_COLLATION, 6, 1, switch_values};
+constexpr Option alternate{"alternate",
+                           BsonType::string,
+                           UCOL_ALTERNATE_HANDLING,
+                           7,
+                           1,
+                           {UCOL_NON_IGNORABLE, UCOL_SHIFTED},
+                           {"non-ignorable", "shifted"}};
+constexpr Option normalization{"normalization", BsonType::boolean, UCOL_NORMALIZATION_MODE, 9, 1,
+                               switch_values};
 constexpr Option backwards{"backwards", BsonType::boolean, UCOL_FRENCH_COLLATION, 10,
                            1,           switch_values};
 
@@ -70,14 +82,8 @@ constexpr auto options = std::to_array<Option>({
     case_level,
     case_first,
     strength,
-    {"numericOrdering", BsonType::boolean, UCOL_NUMERIC_COLLATION, 6, 1, switch_values},
-    {"alternate",
-     BsonType::string,
-     UCOL_ALTERNATE_HANDLING,
-     7,
-     1,
-     {UCOL_NON_IGNORABLE, UCOL_SHIFTED},
-     {"non-ignorable", "shifted"}},
+    numeric_ordering,
+    alternate,
     {"maxVariable",
      BsonType::string,
      max_variable_attribute,
@@ -85,7 +91,7 @@ constexpr auto options = std::to_array<Option>({
      1,
      {UCOL_REORDER_CODE_PUNCTUATION, UCOL_REORDER_CODE_SPACE},
      {"punct", "space"}},
-    {"normalization", BsonType::boolean, UCOL_NORMALIZATION_MODE, 9, 1, switch_values},
+    normalization,
     backwards,
 });
 
@@ -109,6 +115,34 @@ std::uint16_t read_option_bits(const UCollator* collator) {
   return bits;
 }
 
+// Returns the most specific of `name` and its parents for which ICU has collation data, or "" for
+// the root. A collator's ULOC_VALID_LOCALE cannot tell: it is the name of whichever locale first
+// opened the same data in this process.
+std::string find_nearest_locale(std::string_view name) {
+  if (name.size() >= ULOC_FULLNAME_CAPACITY) return {};
+  const std::string requested(name.substr(0, name.find('@')));
+  UErrorCode status = U_ZERO_ERROR;
+  const icu::LocalUResourceBundlePointer bundle(
+      ures_open(U_ICUDATA_NAME "-coll", requested.c_str(), &status));
+  std::string nearest;
+  // With this warning, the bundle is the root or that of the process's environment.
+  if (U_SUCCESS(status) && status != U_USING_DEFAULT_WARNING)
+    nearest = ures_getLocaleByType(bundle.getAlias(), ULOC_ACTUAL_LOCALE, &status);
+  if (nearest == "root") nearest.clear();
+  // Such a bundle is only the parent of an alias, as `de_` is of `de__PHONEBOOK`.
+  if (nearest.ends_with('_')) nearest.pop_back();
+  status = U_ZERO_ERROR;
+  const icu::LocalUEnumerationPointer types(
+      ucol_getKeywordValuesForLocale("collation", nearest.c_str(), /*commonlyUsed=*/0, &status));
+  // The first type is the default, which the name omits.
+  uenum_next(types.getAlias(), nullptr, &status);
+  while (const char* const type = uenum_next(types.getAlias(), nullptr, &status)) {
+    const std::string suffix = fmt::format("@collation={}", type);
+    if (name.substr(requested.size()) == suffix) return nearest + suffix;
+  }
+  return nearest;
+}
+
 // Holds each locale under its one valid name, so ICU's data bounds its size.
 class LocaleTable {
  public:
@@ -129,18 +163,14 @@ class LocaleTable {
 
  private:
   static Result<Locale> open_locale(std::string name) {
-    UErrorCode status = U_ZERO_ERROR;
-    const bool is_well_formed = !name.empty() && name.size() < ULOC_FULLNAME_CAPACITY;
-    CollatorPointer collator(is_well_formed ? ucol_open(name.c_str(), &status) : nullptr);
-    // ICU substitutes a more general locale for one that it lacks.
-    const char* const valid_name =
-        collator ? ucol_getLocaleByType(collator.get(), ULOC_VALID_LOCALE, &status) : nullptr;
-    if (valid_name == nullptr || name != valid_name || name == "root") {
-      const bool has_substitute = valid_name != nullptr && std::string_view(valid_name) != "root";
+    if (const std::string nearest = find_nearest_locale(name); name.empty() || name != nearest) {
       return make_error(ErrorCode::bad_value, "collation.locale={} is unknown{}",
                         format_value(Value::make_string(name)),
-                        has_substitute ? fmt::format("; the nearest is '{}'", valid_name) : "");
+                        nearest.empty() ? "" : fmt::format("; the nearest is '{}'", nearest));
     }
+    UErrorCode status = U_ZERO_ERROR;
+    CollatorPointer collator(ucol_open(name.c_str(), &status));
+    CHECK(U_SUCCESS(status), "cannot open the locale {}: {}", name, u_errorName(status));
     const std::uint16_t default_bits = read_option_bits(collator.get());
     return Locale{std::move(name), std::move(collator), default_bits};
   }
@@ -208,6 +238,43 @@ Status check_option_combination(std::uint16_t bits) {
   return {};
 }
 
+bool is_ascii(std::string_view text) {
+  return std::ranges::all_of(text, [](unsigned char byte) { return byte < 0x80; });
+}
+
+// True if ICU must not see `text` as it is.
+bool needs_conversion(std::string_view text, std::uint16_t option_bits) {
+  return has_long_mark_run(text) ||
+         (normalization.get_index(option_bits) != 0 && has_supplementary_mark(text));
+}
+
+std::u16string convert_to_utf16(std::string_view text) {
+  constexpr UChar32 replacement_character = 0xFFFD;
+  std::u16string characters(text.size() + 1, u'\0');
+  std::int32_t length = 0;
+  UErrorCode status = U_ZERO_ERROR;
+  u_strFromUTF8WithSub(characters.data(), static_cast<std::int32_t>(characters.size()), &length,
+                       text.data(), static_cast<std::int32_t>(text.size()), replacement_character,
+                       nullptr, &status);
+  CHECK(U_SUCCESS(status), "cannot convert {} bytes: {}", text.size(), u_errorName(status));
+  characters.resize(static_cast<std::size_t>(length));
+  return characters;
+}
+
+std::string compute_sort_key(const UCollator* collator, std::u16string_view text) {
+  std::string key(4 * text.size() + sizeof(std::uint64_t), '\0');
+  while (true) {
+    const auto size = static_cast<std::size_t>(ucol_getSortKey(
+        collator, text.data(), static_cast<std::int32_t>(text.size()),
+        reinterpret_cast<std::uint8_t*>(key.data()), static_cast<std::int32_t>(key.size())));
+    CHECK(size > 0, "no sort key for {} characters", text.size());
+    const bool is_complete = size <= key.size();
+    // `size` includes a terminating zero.
+    key.resize(is_complete ? size - 1 : size);
+    if (is_complete) return key;
+  }
+}
+
 }  // namespace
 
 // The collators that one thread has used last.
@@ -251,7 +318,11 @@ Result<Collation> Collation::parse(DocumentView specification) {
   const ValueView locale = specification.get("locale");
   if (locale.is_nullish()) return make_error(ErrorCode{40414}, "collation.locale is required");
   if (locale.as_string() == simple_locale) return collation;
-  ASSIGN_OR_RETURN(collation.locale_number_, get_locale_table().find_number(locale.as_string()));
+  std::string name(locale.as_string());
+  if (!check_collation_version(specification).ok()) name = find_nearest_locale(name);
+  // English has the order of the root.
+  if (name.empty() && !locale.as_string().empty()) name = "en";
+  ASSIGN_OR_RETURN(collation.locale_number_, get_locale_table().find_number(name));
   collation.option_bits_ = get_locale_table().get_locale(collation.locale_number_).default_bits;
   RETURN_IF_ERROR(parse_options(specification, collation.option_bits_));
   RETURN_IF_ERROR(check_option_combination(collation.option_bits_));
@@ -274,6 +345,16 @@ std::string Collation::format_specification() const {
 }
 
 int Collation::compare_strings(std::string_view left, std::string_view right) const {
+  if (left == right) return 0;
+  // ICU skips a common prefix. Under these options, what it skips can affect the order of the rest.
+  const bool depends_on_prefix =
+      numeric_ordering.get_index(option_bits_) != 0 || alternate.get_index(option_bits_) != 0 ||
+      backwards.get_index(option_bits_) != 0 ||
+      strength.values[strength.get_index(option_bits_)] == UCOL_IDENTICAL;
+  if ((depends_on_prefix && !(is_ascii(left) && is_ascii(right))) ||
+      needs_conversion(left, option_bits_) || needs_conversion(right, option_bits_)) {
+    return std::clamp(make_sort_key(left).compare(make_sort_key(right)), -1, 1);
+  }
   UErrorCode status = U_ZERO_ERROR;
   const int order = ucol_strcollUTF8(CollatorCache::get_collator(*this), left.data(),
                                      static_cast<std::int32_t>(left.size()), right.data(),
@@ -284,25 +365,24 @@ int Collation::compare_strings(std::string_view left, std::string_view right) co
 }
 
 std::string Collation::make_sort_key(std::string_view text) const {
-  constexpr UChar32 replacement_character = 0xFFFD;
-  std::u16string characters(text.size() + 1, u'\0');
-  std::int32_t length = 0;
-  UErrorCode status = U_ZERO_ERROR;
-  u_strFromUTF8WithSub(characters.data(), static_cast<std::int32_t>(characters.size()), &length,
-                       text.data(), static_cast<std::int32_t>(text.size()), replacement_character,
-                       nullptr, &status);
-  std::string key(2 * text.size() + sizeof(std::uint64_t), '\0');
-  while (true) {
-    const auto size = static_cast<std::size_t>(ucol_getSortKey(
-        CollatorCache::get_collator(*this), characters.data(), length,
-        reinterpret_cast<std::uint8_t*>(key.data()), static_cast<std::int32_t>(key.size())));
-    CHECK(U_SUCCESS(status) && size > 0, "no sort key for {} bytes: {}", text.size(),
-          u_errorName(status));
-    const bool is_complete = size <= key.size();
-    // `size` includes a terminating zero.
-    key.resize(is_complete ? size - 1 : size);
-    if (is_complete) return key;
-  }
+  const std::u16string characters = convert_to_utf16(text);
+  if (!needs_conversion(text, option_bits_))
+    return compute_sort_key(CollatorCache::get_collator(*this), characters);
+  const auto compute_key = [](Collation collation, std::u16string_view form) {
+    normalization.set_index(collation.option_bits_, 0);
+    return compute_sort_key(CollatorCache::get_collator(collation), split_mark_runs(form));
+  };
+  if (normalization.get_index(option_bits_) != 0)
+    return compute_key(*this, order_marks(characters));
+  const std::size_t strength_index = strength.get_index(option_bits_);
+  if (strength.values[strength_index] != UCOL_IDENTICAL) return compute_key(*this, characters);
+  // Only the last level of such a key is that of the ordered text.
+  constexpr char level_separator = '\1';
+  Collation quaternary = *this;
+  strength.set_index(quaternary.option_bits_, strength_index - 1);
+  const std::string ordered_key = compute_key(*this, order_marks(characters));
+  return compute_key(quaternary, characters) +
+         ordered_key.substr(ordered_key.rfind(level_separator));
 }
 
 bool Collation::affects_value(ValueView value) {
@@ -312,10 +392,7 @@ bool Collation::affects_value(ValueView value) {
 
 Status check_collation_version(DocumentView specification) {
   const ValueView version = specification.get("version");
-  if (!version.is_string() || version.as_string() == U_ICU_VERSION ||
-      version.as_string() == mongodb_collation_version) {
-    return {};
-  }
+  if (!version.is_string() || version.as_string() == U_ICU_VERSION) return {};
   return make_error(incompatible_collation_version,
                     "collation.version={} differs from this node's ICU " U_ICU_VERSION,
                     format_value(version));
@@ -325,6 +402,20 @@ Result<Collation> parse_current_collation(DocumentView specification) {
   ASSIGN_OR_RETURN(const Collation collation, Collation::parse(specification));
   RETURN_IF_ERROR(check_collation_version(specification));
   return collation;
+}
+
+Result<Collation> parse_requested_collation(DocumentView specification) {
+  const ValueView version = specification.get("version");
+  const bool names_icu_version =
+      version.is_string() && !version.as_string().empty() &&
+      version.as_string().find_first_not_of("0123456789.") == std::string_view::npos;
+  if (!names_icu_version) return parse_current_collation(specification);
+  Builder unversioned;
+  for (const Field& field : specification) {
+    if (field.name != "version") unversioned.append_field(field);
+  }
+  const std::string bytes = unversioned.append_string("version", U_ICU_VERSION).finish();
+  return Collation::parse(DocumentView(bytes));
 }
 
 }  // namespace waybill::document

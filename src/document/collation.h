@@ -15,7 +15,8 @@ class Collation {
  public:
   constexpr Collation() = default;
   // The empty document is the simple collation. `version` is not compared; see
-  // check_collation_version.
+  // check_collation_version. If it is another, and this ICU lacks the locale, the result has the
+  // nearest locale, so that a member can always load its stored metadata.
   static Result<Collation> parse(DocumentView specification);
 
   bool is_simple() const { return locale_number_ == 0; }
@@ -42,11 +43,14 @@ class Collation {
 inline constexpr ErrorCode incompatible_collation_version{161};
 
 // Another version of ICU can give other sort keys. Fails if `specification` names one, so that keys
-// of two versions are never compared. MongoDB's own version counts as absent: it can only come from
-// a client or a dump, which hold no keys.
+// of two versions are never compared.
 Status check_collation_version(DocumentView specification);
 
 // Collation::parse after check_collation_version.
 Result<Collation> parse_current_collation(DocumentView specification);
+
+// For the specification of a client or a dump. They hold no keys, so it can name any version of
+// ICU.
+Result<Collation> parse_requested_collation(DocumentView specification);
 
 }  // namespace waybill::document

@@ -366,6 +366,14 @@ Status IndexSpecification::check_collation_version() const {
   return document::check_collation_version(DocumentView(document).get("collation").as_document());
 }
 
+Result<IndexSpecification> IndexSpecification::adopt_collation_version() const {
+  if (check_collation_version().ok()) return *this;
+  ASSIGN_OR_RETURN(
+      const Collation collation,
+      document::parse_requested_collation(DocumentView(document).get("collation").as_document()));
+  return replace_collation(DocumentView(collation.format_specification()));
+}
+
 Result<IndexSpecification> IndexSpecification::replace_collation(DocumentView collation) const {
   ASSIGN_OR_RETURN(const Collation parsed, Collation::parse(collation));
   const std::string current = parsed.format_specification();

@@ -76,6 +76,8 @@ struct IndexSpecification {
   Collation get_collation() const { return fields.front().collation; }
   // Fails if the index has, or would have, the keys of another version of ICU.
   Status check_collation_version() const;
+  // Returns the definition with this binary's version of ICU, for an index that is yet to be built.
+  Result<IndexSpecification> adopt_collation_version() const;
   // Returns this index with `collation`, which is BSON, in this binary's version.
   Result<IndexSpecification> replace_collation(DocumentView collation) const;
   // Returns `document` with `value` for `option`, which a missing value removes.

@@ -47,7 +47,7 @@ Result<Specifications> parse_specifications(DocumentView documents, bool ignores
     if (!document.is_document()) break;
     ASSIGN_OR_RETURN(auto index, query::IndexSpecification::parse(document.as_document(),
                                                                   ignores_unknown_options));
-    RETURN_IF_ERROR(index.check_collation_version());
+    ASSIGN_OR_RETURN(index, index.adopt_collation_version());
     indexes.push_back(std::move(index));
   }
   return indexes;
