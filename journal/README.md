@@ -80,6 +80,7 @@ The files describe the code at the time of the decision. [bugs/](bugs) has one w
 - [Requests by a shard key other than `_id`](shard_key_lookups.md)
 - [Batches of writes without the shard key](keyless_batches.md)
 - [Transactions: snapshots and the commit protocol](transactions.md)
+- [The change events of a transaction](transaction_events.md)
 - [Global indexes: a superset of entries, without two-phase commit](global_indexes.md)
 - [Bounding the work of one query](query_work_limits.md)
 - [Where clients cannot be promised more](limits_of_client_promises.md)
@@ -96,6 +97,7 @@ The files describe the code at the time of the decision. [bugs/](bugs) has one w
 - [Seeing and stopping operations, and sharing a router's limits](router_operations.md)
 - [One stalled shard and the clients' connection pools](shard_isolation.md)
 - [Admission control](admission_control.md)
+- [What an error says about a write](error_outcomes.md)
 - [Probing a silent member, not a slow one](probes.md)
 
 ## Catalog and range moves

@@ -156,7 +156,6 @@ Two runs of 3 s on four CPUs of a loaded host, where the syncs are more reliable
 | Feature | Design |
 |---|---|
 | A change of a shard key | A delete and an insert in one write set, which need no new log entry. For a retryable write outside a transaction, the router starts one, and the coordinator must log the retry record in its commit entry. A prototype for transactions was withdrawn: a cursor in shard key order returned a document again after its loop had raised the key (400 results for 40 documents). Such scans must first pin the write set, as index scans do, on every shard that they will read. |
-| High-water marks | Transactions and retryable writes share one sequence of numbers, but a commit raises no mark. A delayed retryable write with a lower number is therefore not refused. |
 
 ## The specification tests
 

@@ -6,7 +6,7 @@
 
 **Cause:** The reply had the shard's applied time, which includes later writes of the same group commit.
 
-**Fix:** If a request's last step appended an entry, the reply has that entry's time. A retry that is answered from its
-record still has the applied time.
+**Fix:** If a request's last step appended an entry, the reply has that entry's time. [A retry](retry_operation_time_skips_event.md)
+was fixed later.
 
 **Tests:** `tests/regressions/clients/write_operation_time_skips_event.py`.

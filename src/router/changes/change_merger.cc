@@ -28,6 +28,24 @@ replication::ReplicaSetClient* find_client(Services& services, std::uint32_t sou
   return shard == nullptr ? nullptr : shard->client.get();
 }
 
+ResumeToken make_token(std::uint32_t source_id, const Change& change) {
+  return {.time = HybridTime{change.time()},
+          .source_id = source_id,
+          .ordinal = change.ordinal(),
+          .statement_number = change.statement_number()};
+}
+
+// A reply has all of a source's changes of one time, in the order of their ordinals.
+void sort_by_statement(ChangesReply& reply) {
+  const auto precedes = [](const Change* left, const Change* right) {
+    return std::pair(left->time(), left->statement_number()) <
+           std::pair(right->time(), right->statement_number());
+  };
+  auto& changes = *reply.mutable_changes();
+  if (!std::is_sorted(changes.pointer_begin(), changes.pointer_end(), precedes))
+    std::stable_sort(changes.pointer_begin(), changes.pointer_end(), precedes);
+}
+
 Task<Result<ChangesReply>> call_source(Services& services, std::uint32_t source_id,
                                        replication::ReplicaSetClient* client,
                                        ChangesRequest request, MonotonicTime deadline) {
@@ -255,6 +273,7 @@ Status ChangeMerger::accept_reply(Services& services, Source& source, ChangesRep
   source.primary_name = reply.primary_name();
   recoveries_.insert(recoveries_.end(), reply.recoveries().begin(), reply.recoveries().end());
   latest_time_ = std::max(latest_time_, source.complete_time);
+  sort_by_statement(reply);
   for (Change& change : *reply.mutable_changes()) {
     const HybridTime time{change.time()};
     if (change.kind() == Change::SHARD) {
@@ -282,17 +301,16 @@ Status ChangeMerger::accept_reply(Services& services, Source& source, ChangesRep
 
 std::optional<ChangeMerger::Item> ChangeMerger::pop_change() {
   auto first = sources_.end();
+  ResumeToken token;
   for (auto source = sources_.begin(); source != sources_.end(); ++source) {
-    const std::deque<Change>& changes = source->second.changes;
-    if (!changes.empty() && (first == sources_.end() ||
-                             changes.front().time() < first->second.changes.front().time())) {
-      first = source;
-    }
+    if (source->second.changes.empty()) continue;
+    const ResumeToken candidate = make_token(source->first, source->second.changes.front());
+    if (first != sources_.end() && candidate > token) continue;
+    first = source;
+    token = candidate;
   }
   if (first == sources_.end()) return std::nullopt;
   std::deque<Change>& changes = first->second.changes;
-  const ResumeToken token{HybridTime{changes.front().time()}, first->first,
-                          changes.front().ordinal()};
   if (token.time > get_complete_time()) return std::nullopt;
   buffered_bytes_ -= get_size(changes.front());
   Item item{add_history(token), std::move(changes.front())};

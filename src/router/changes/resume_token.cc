@@ -10,8 +10,12 @@ namespace {
 constexpr unsigned format_version = 1;
 
 std::string format_position(const ResumeToken& token) {
-  return fmt::format("{:02X}{:016X}{:08X}{:08X}{:02X}", format_version, to_underlying(token.time),
-                     token.source_id, token.ordinal, int{token.is_invalidation});
+  const std::string statement =
+      token.statement_number == 0
+          ? ""
+          : fmt::format("{:08X}{:08X}", ResumeToken::statement_group, token.statement_number);
+  return fmt::format("{:02X}{:016X}{}{:08X}{:08X}{:02X}", format_version, to_underlying(token.time),
+                     statement, token.source_id, token.ordinal, int{token.is_invalidation});
 }
 
 std::string format_history(const ResumeToken& token) {
@@ -44,12 +48,16 @@ Result<ResumeToken> ResumeToken::parse(document::DocumentView token) {
   std::string_view rest = text;
   std::string_view history_rest = history_text;
   consume_digits(rest, 2);
-  const ResumeToken parsed{HybridTime{consume_digits(rest, 16)},
-                           static_cast<std::uint32_t>(consume_digits(rest, 8)),
-                           static_cast<std::uint32_t>(consume_digits(rest, 8)),
-                           consume_digits(rest, 2) != 0,
-                           consume_digits(history_rest, 16),
-                           HybridTime{consume_digits(history_rest, 16)}};
+  const auto consume_number = [&] { return static_cast<std::uint32_t>(consume_digits(rest, 8)); };
+  ResumeToken parsed{HybridTime{consume_digits(rest, 16)}, consume_number()};
+  if (parsed.source_id == statement_group) {
+    parsed.statement_number = consume_number();
+    parsed.source_id = consume_number();
+  }
+  parsed.ordinal = consume_number();
+  parsed.is_invalidation = consume_digits(rest, 2) != 0;
+  parsed.config_set_id = consume_digits(history_rest, 16);
+  parsed.recovery_time = HybridTime{consume_digits(history_rest, 16)};
   const bool is_history_valid =
       history.is_missing() || (parsed.config_set_id != 0 && format_history(parsed) == history_text);
   if (format_position(parsed) == text && parsed.time != HybridTime{} && is_history_valid)

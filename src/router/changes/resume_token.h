@@ -15,6 +15,7 @@ namespace waybill::router {
 // A position in the order of all changes of a cluster, which is the same for every router.
 struct ResumeToken {
   static constexpr std::uint32_t no_source_id = std::numeric_limits<std::uint32_t>::max();
+  static constexpr std::uint32_t statement_group = no_source_id - 1;
 
   // Follows every change at `time`, which every source has completed.
   static ResumeToken make_after(HybridTime time) { return {time, no_source_id}; }
@@ -29,10 +30,16 @@ struct ResumeToken {
 
   bool is_unconfirmed() const { return *this == make_unconfirmed(time); }
 
+  // Within one time, the changes with a statement_number follow those of every source.
+  std::uint32_t get_group() const { return statement_number == 0 ? source_id : statement_group; }
+
   // config_set_id and recovery_time are no part of the position.
   auto operator<=>(const ResumeToken& other) const {
-    return std::tie(time, source_id, ordinal, is_invalidation) <=>
-           std::tie(other.time, other.source_id, other.ordinal, other.is_invalidation);
+    const auto get_position = [](const ResumeToken& token) {
+      return std::tuple(token.time, token.get_group(), token.statement_number, token.source_id,
+                        token.ordinal, token.is_invalidation);
+    };
+    return get_position(*this) <=> get_position(other);
   }
   bool operator==(const ResumeToken& other) const { return std::is_eq(*this <=> other); }
 
@@ -47,6 +54,8 @@ struct ResumeToken {
   // Zero unless `time` is within the outage before a messages::Recovery. It then has that
   // recovery's time, which tells this token from one of the history that was given up.
   HybridTime recovery_time{};
+  // See messages::Change.statement_number.
+  std::uint32_t statement_number = 0;
 };
 
 }  // namespace waybill::router

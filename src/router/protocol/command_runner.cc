@@ -68,8 +68,9 @@ Status check_capacity(const Command& command, Context& context) {
     return make_error(ErrorCode::overloaded, "the router has max_connection_count={} connections",
                       options.max_connection_count);
   }
+  // Refusing the end of a transaction would prolong its locks.
   if (context.services.running_command_count >= options.max_running_command_count &&
-      command.privilege != security::Privilege::none) {
+      command.privilege != security::Privilege::none && !ends_transaction(command.name)) {
     context.services.monitor.record_overload_refusal();
     return make_error(ErrorCode::overloaded,
                       "the router is running max_running_command_count={} commands",
@@ -112,6 +113,29 @@ Status admit_command(const wire::Message& message, Context& context, const Comma
   return check_capacity(*command, context);
 }
 
+FailedCommand::Kind get_command_kind(const Context& context) {
+  using Kind = FailedCommand::Kind;
+  const Request& request = context.request;
+  if (request.transaction.has_autocommit) {
+    if (!ends_transaction(request.name)) return Kind::statement;
+    return request.name == "commitTransaction" ? Kind::commit : Kind::abort;
+  }
+  if (request.name == "getMore")
+    return context.operation_number == 0 ? Kind::unstarted_get_more : Kind::started_get_more;
+  if (context.command == nullptr) return Kind::other;
+  if (context.command->has_trait(CommandTrait::handshake)) return Kind::handshake;
+  if (!context.command->has_trait(CommandTrait::writes_documents)) return Kind::other;
+  return request.transaction_number ? Kind::retryable_write : Kind::write;
+}
+
+FailedCommand describe_failed_command(const Context& context) {
+  Services& services = context.services;
+  return {.kind = get_command_kind(context),
+          .has_exceeded_max_time = context.request.max_time &&
+                                   services.runtime.get_monotonic_time() >= context.get_deadline(),
+          .is_router_isolated = services.health_monitor.is_isolated()};
+}
+
 void append_labels(document::Builder& reply, const std::vector<std::string_view>& labels) {
   if (labels.empty()) return;
   reply.begin_array("errorLabels");
@@ -127,14 +151,15 @@ void append_injected_labels(Context& context, const InjectedFault& fault, ErrorC
   } else if (context.request.transaction.has_autocommit) {
     // A statement with a writeConcernError has not aborted its transaction.
     if (fault.error_code || ends_transaction(context.request.name))
-      append_labels(context.reply, select_transaction_labels(context.request, code));
+      append_labels(context.reply, select_error_labels({code}, get_command_kind(context)));
   } else if (context.request.transaction_number && is_retryable_code(code)) {
     append_labels(context.reply, {retryable_write_label});
   }
 }
 
-void append_failure(Context& context, const Command* command, const Error& error,
-                    const InjectedFault* fault) {
+void append_failure(Context& context, Error failure, const InjectedFault* fault) {
+  const FailedCommand command = describe_failed_command(context);
+  const Error error = translate_error(std::move(failure), command);
   context.reply.append_double("ok", 0);
   append_error_fields(context.reply, error.code, error.message);
   context.reply.append_fields(DocumentView(context.error_details));
@@ -142,24 +167,7 @@ void append_failure(Context& context, const Command* command, const Error& error
     append_injected_labels(context, *fault, error.code);
     return;
   }
-  if (context.request.transaction.has_autocommit)
-    return append_labels(context.reply, select_transaction_labels(context.request, error.code));
-  if (error.code == ErrorCode::change_stream_fatal_error ||
-      error.code == ErrorCode::change_stream_history_lost) {
-    return append_labels(context.reply, {"NonResumableChangeStreamError"});
-  }
-  if (context.request.name == "getMore" && is_resumable_code(error.code)) {
-    // A driver may repeat only a getMore that has not begun, whose cursor is unchanged.
-    std::vector<std::string_view> labels;
-    if (error.code == ErrorCode::ingress_request_rate_limit_exceeded &&
-        context.operation_number == 0)
-      labels = select_error_labels(error, false, false);
-    labels.emplace_back("ResumableChangeStreamError");
-    return append_labels(context.reply, labels);
-  }
-  const bool is_write = command != nullptr && command->has_trait(CommandTrait::writes_documents);
-  append_labels(context.reply, select_error_labels(error, is_write,
-                                                   context.request.transaction_number.has_value()));
+  append_labels(context.reply, select_error_labels(error, command.kind));
 }
 
 void append_success(Context& context, const InjectedFault* fault) {
@@ -356,23 +364,24 @@ CommandOutcome CommandRunner::finish_command(Status status) {
 CommandOutcome CommandRunner::make_outcome(Status status) {
   Context& context = *context_;
   if (fault_ && fault_->closes_connection) return {.should_close = true};
-  if (stage_ != Stage::running && context.connection.is_closed && context.expects_reply) return {};
   if (status.ok() &&
       context.reply.size() > get_max_reply_bytes(*context.command) - reply_trailer_bytes) {
     status = make_reply_size_error(context);
   }
+  // An injected error stands for a reply of the tester's choice, and has no other effect.
+  if (!status.ok() && stage_ != Stage::injecting_fault &&
+      get_command_kind(context) == FailedCommand::Kind::statement) {
+    abort_after_statement(context, status.error().code);
+  }
+  if (stage_ != Stage::running && context.connection.is_closed && context.expects_reply) return {};
 
   services_.monitor.record_command(context.command, context, status);
   if (status.ok()) {
     append_success(context, fault_.get());
   } else {
-    // After 262, a driver's only retry could reach this router before its monitor's hello fails.
-    if (services_.health_monitor.is_isolated() && is_internal_code(status.error().code)) {
-      status.error().code = ErrorCode::shutdown_in_progress;
-    }
     auth::redact_error(context, status.error());
     context.reply = document::Builder(begin_reply_frame(*message_, reply_id_));
-    append_failure(context, context.command, translate_error(status.error()), fault_.get());
+    append_failure(context, status.error(), fault_.get());
   }
   return finish_reply(context, *message_, status.ok());
 }

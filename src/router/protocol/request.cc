@@ -336,8 +336,13 @@ Status parse_request(const wire::Message& message, Request& request) {
 
 Status parse_command_body(DocumentView body, Request& request) {
   if (body.empty()) return make_error(ErrorCode::failed_to_parse, "the command document is empty");
-  for (auto field = parse_first_field(body, request); field != body.end(); ++field)
-    RETURN_IF_ERROR(parse_field(*field, request));
+  // The fields after an invalid one may name the transaction that the failure aborts.
+  Status status;
+  for (auto field = parse_first_field(body, request); field != body.end(); ++field) {
+    if (Status parsed = parse_field(*field, request); !parsed.ok() && status.ok())
+      status = std::move(parsed);
+  }
+  RETURN_IF_ERROR(std::move(status));
 
   if (request.database.empty()) {
     return make_error(missing_database_code, "OP_MSG requests require a $db argument");

@@ -103,8 +103,7 @@ Result<std::shared_ptr<Transaction>> select_transaction(Context& context) {
     return make_error(ErrorCode::no_such_transaction,
                       "this router has not started a transaction with txnNumber={}", number);
   }
-  // A driver repeats a first statement that was refused for overload.
-  if (is_known && (last->state != State::aborted || last->has_answer)) {
+  if (is_known) {
     return make_error(ErrorCode::conflicting_operation_in_progress,
                       "the transaction with txnNumber={} has already been started", number);
   }
@@ -147,12 +146,10 @@ Task<Status> run_statement(Context& context) {
     // The collection has been dropped, renamed or redefined.
     if (status.error().code == ErrorCode::query_plan_killed)
       status.error().code = ErrorCode::snapshot_unavailable;
-    registry.abort_transaction(*transaction, "by the error " + get_code_name(status.error().code));
-    // None of its writes will ever take effect.
-    status.error().outcome_unknown = false;
+    // It precedes the next statement, which is waiting for the mutex.
+    abort_after_statement(context, status.error().code);
     co_return status;
   }
-  transaction->has_answer = true;
   for (const auto& [privilege, database] : context.required_privileges)
     transaction->required_privileges.emplace(privilege, database);
   RecoveryToken::make(*transaction).append_to_reply(context.reply);
@@ -168,6 +165,14 @@ Task<Status> run_in_snapshot(Context& context) {
   if (context.request.transaction.has_autocommit) co_return co_await run_statement(context);
   if (context.command->name == "getMore") co_return co_await context.command->handler(context);
   co_return co_await run_snapshot_read(context);
+}
+
+void abort_after_statement(Context& context, ErrorCode code) {
+  TransactionRegistry& registry = *context.services.transactions;
+  const std::shared_ptr<Transaction> transaction =
+      registry.find_transaction(make_session_key(context));
+  if (transaction && transaction->number == context.request.transaction_number)
+    registry.abort_transaction(*transaction, "by the error " + get_code_name(code));
 }
 
 Status continue_snapshot(Context& context, const std::shared_ptr<Transaction>& origin) {

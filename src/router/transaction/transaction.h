@@ -51,8 +51,6 @@ struct Transaction {
   Mutex mutex;
   // Of its statements. The commit requires them again.
   std::set<std::pair<security::Privilege, std::string>> required_privileges;
-  // A statement has succeeded.
-  bool has_answer = false;
 
   // False until the first statement's shards have answered.
   bool has_snapshot_time = false;
@@ -75,6 +73,8 @@ struct Transaction {
   std::map<std::string, PendingCollection, std::less<>> pending_collections;
   // The shard and the ScanPosition.write_set_version of each scan that may continue.
   std::vector<std::weak_ptr<const std::pair<ShardId, std::uint64_t>>> used_versions;
+  // The statements of its completed write commands.
+  std::uint32_t write_statement_count = 0;
   // Were sent a write, and so may hold locks.
   std::set<ShardId> written_shards;
   // Have changed documents. The first is the coordinator.

@@ -4,7 +4,6 @@
 
 #include <memory>
 #include <string_view>
-#include <vector>
 
 #include "base/result.h"
 #include "runtime/task.h"
@@ -34,7 +33,7 @@ Task<Status> run_resolve_transaction(Context& context);
 // A snapshot read continues in its snapshot.
 Status continue_snapshot(Context& context, const std::shared_ptr<Transaction>& origin);
 
-// Returns the errorLabels of a translated error, for a request with `autocommit`.
-std::vector<std::string_view> select_transaction_labels(const Request& request, ErrorCode code);
+// For a command with `autocommit` that has failed, at whatever stage, and ends no transaction.
+void abort_after_statement(Context& context, ErrorCode code);
 
 }  // namespace waybill::router

@@ -3,7 +3,6 @@
 
 #include "router/commands/command_table.h"
 #include "router/context.h"
-#include "router/protocol/client_error.h"
 #include "router/transaction/transaction_commands.h"
 
 namespace waybill::router {
@@ -19,14 +18,6 @@ constexpr auto refused_stages =
     std::to_array<std::string_view>({"$changeStream", "$collStats", "$currentOp", "$indexStats",
                                      "$shardedDataDistribution", "$out", "$merge"});
 constexpr auto system_databases = std::to_array<std::string_view>({"admin", "config", "local"});
-// StaleChunkHistory and PreparedTransactionInProgress come only from the fail point.
-constexpr std::array transient_codes{ErrorCode::lock_timeout,
-                                     ErrorCode::write_conflict,
-                                     ErrorCode::snapshot_too_old,
-                                     ErrorCode::snapshot_unavailable,
-                                     ErrorCode::no_such_transaction,
-                                     ErrorCode{250},
-                                     ErrorCode{267}};
 
 bool contains(std::span<const std::string_view> names, std::string_view name) {
   return std::ranges::count(names, name) > 0;
@@ -128,19 +119,6 @@ Status check_transaction_options(const Context& context) {
   if (!fields.is_start) return {};
   return make_error(ErrorCode::not_supported_in_transaction, "{} cannot start a transaction",
                     request.name);
-}
-
-// A statement's error aborts its transaction. A commit that fails with a transient code has not
-// committed, and one that fails with another may have.
-std::vector<std::string_view> select_transaction_labels(const Request& request, ErrorCode code) {
-  constexpr std::string_view transient_label = "TransientTransactionError";
-  const bool is_overload = code == ErrorCode::ingress_request_rate_limit_exceeded;
-  std::vector<std::string_view> labels;
-  if (is_overload) labels = {"SystemOverloadedError", "RetryableError"};
-  if (std::ranges::count(transient_codes, code) > 0) labels.push_back(transient_label);
-  if (is_overload || is_retryable_code(code))
-    labels.push_back(ends_transaction(request.name) ? retryable_write_label : transient_label);
-  return labels;
 }
 
 }  // namespace waybill::router

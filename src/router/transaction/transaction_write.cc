@@ -93,6 +93,7 @@ Task<Status> TransactionWriter::run_statements() {
     CO_RETURN_IF_ERROR(
         co_await (view.exists() ? run_keyed_round(view) : handle_absent_collection()));
   }
+  transaction_.write_statement_count += command_.statements.size();
   if (!has_failed_) co_return Status();
   bool is_after_error = false;
   for (WriteStatement& statement : command_.statements) {
@@ -328,6 +329,7 @@ Task<Result<Replies>> TransactionWriter::send_requests(Requests& requests) {
   }
   for (auto& [shard, request] : requests) {
     request.mutable_context()->set_transaction_id(transaction_.id);
+    request.set_first_statement_number(transaction_.write_statement_count + 1);
     for (const messages::Participant& participant : transaction_.participants)
       request.add_participant_set_ids(participant.shard().set_id());
   }

@@ -266,6 +266,22 @@ Task<bool> KeylessAttempt::locate_candidate(const std::vector<ShardId>& owners,
     set_result(std::move(*reply->mutable_recorded_result()));
     co_return false;
   }
+  // 14031 tells a driver that no attempt was applied, which needs every shard that may have a
+  // record.
+  const auto is_space_error = [](const auto& reply) {
+    return !reply.ok() && reply.error().code == ErrorCode::out_of_disk_space;
+  };
+  const auto lacks_answer = [&](const auto& reply) {
+    return reply.ok() ? reply->is_stale() : !is_space_error(reply);
+  };
+  if (context_.request.transaction_number &&
+      (attempt_ == indexed_attempt || view_.table->get_position() != position_ ||
+       std::ranges::any_of(replies, lacks_answer))) {
+    for (Result<messages::LocateReply>& reply : replies) {
+      if (is_space_error(reply))
+        reply = make_error(ErrorCode::cancelled, "{}", reply.error().message);
+    }
+  }
   if (attempt_ == 0) {
     for (const Result<messages::LocateReply>& reply : replies) {
       if (!reply.ok()) accept_location(reply);
@@ -378,7 +394,7 @@ bool KeylessAttempt::accept_location(const Result<messages::LocateReply>& reply)
         error.code == ErrorCode::out_of_disk_space || error.code == ErrorCode::max_time_ms_expired;
     if (is_internal_code(error.code) || is_refusal || error.outcome_unknown ||
         statement_.is_in_doubt) {
-      // The shard may have a record, but this attempt has written nothing.
+      // This attempt has written nothing.
       if (is_refusal) error.outcome_unknown = false;
       dispatcher_.record_failure(std::move(error));
       return false;

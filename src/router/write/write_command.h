@@ -35,11 +35,17 @@ struct WriteStatement {
   std::string document_copy;
   // An attempt may have been applied, and no later one has been answered.
   bool is_in_doubt = false;
+  // Its shard has refused it for lack of disk space, and has no retry record of it.
+  bool is_refused_for_space = false;
   // Without a shard key: an attempt has begun.
   bool has_searched = false;
   // Set once the outcome is known.
   std::optional<messages::StatementResult> result;
 };
+
+inline bool may_have_been_applied(const WriteStatement& statement) {
+  return statement.is_in_doubt || (statement.result && statement.result->count() > 0);
+}
 
 struct WriteCommand {
   absl::InlinedVector<WriteStatement, 1> statements;

@@ -52,8 +52,14 @@ WriteIdentity make_driver_identity(const Context& context) {
   return identity;
 }
 
-bool may_have_been_applied(const WriteStatement& statement) {
-  return statement.is_in_doubt || (statement.result && statement.result->count() > 0);
+// For a command that a full disk has ended. True if an earlier attempt of the driver may have
+// applied a statement whose shard this attempt has not heard from. An ordered command has not run
+// past the refused statement.
+bool may_have_unread_records(const WriteCommand& command) {
+  return !command.is_ordered && command.statements.size() > 1 &&
+         std::ranges::any_of(command.statements, [](const WriteStatement& statement) {
+           return !statement.result && !statement.is_refused_for_space;
+         });
 }
 
 // If a full disk or a lost range ended a command after some of its statements were applied, makes
@@ -125,7 +131,9 @@ Status WriteExecutor::finish_command(Status status) {
   // The unknown outcome of a look-up or of a config request is not that of the write.
   status.error().outcome_unknown =
       (status.error().outcome_unknown && !is_internal_code(status.error().code)) ||
-      std::ranges::any_of(command_.statements, may_have_been_applied);
+      std::ranges::any_of(command_.statements, may_have_been_applied) ||
+      (status.error().code == ErrorCode::out_of_disk_space && !uses_pool() &&
+       may_have_unread_records(command_));
   return status;
 }
 
@@ -406,7 +414,9 @@ bool WriteExecutor::accept_reply(const ShardBatch& batch, Status status,
   if (status.ok()) status = check_result_count(reply, *batch.request);
   if (!status.ok()) {
     for (const messages::Statement& message : messages) {
-      command_.statements[message.index()].is_in_doubt |= status.error().outcome_unknown;
+      WriteStatement& statement = command_.statements[message.index()];
+      statement.is_in_doubt |= status.error().outcome_unknown;
+      statement.is_refused_for_space = status.error().code == ErrorCode::out_of_disk_space;
     }
     dispatcher_.record_failure(std::move(status).error());
     return false;

@@ -63,6 +63,14 @@ Task<Result<messages::LocateReply>> search_document(WriteCommand& command,
   // Set once the request is stale: the refusal, and the keys that every later step has owned.
   Status stale_status;
   std::vector<KeyInterval> owned_intervals;
+  std::optional<HybridTime> result_time;
+  const auto read_record = [&](const Collection&, WriteSession& session) -> Status {
+    ASSIGN_OR_RETURN(auto recorded, session.find_result(request.statement_index()));
+    if (!recorded) return {};
+    *reply.emplace().mutable_recorded_result() = *std::move(recorded);
+    result_time = session.find_result_time();
+    return {};
+  };
   const auto step = [&](const Collection& collection, WriteSession& session) -> Status {
     if (!stale_status.ok() && collection.record.shard_version() != shard_version) {
       if (collection.schema->key_version != schema->key_version) return stale_status;
@@ -71,11 +79,8 @@ Task<Result<messages::LocateReply>> search_document(WriteCommand& command,
       search.restrict_intervals(collection.owned);
     }
     schema = collection.schema;
-    ASSIGN_OR_RETURN(auto recorded, session.find_result(request.statement_index()));
-    if (recorded) {
-      *reply.emplace().mutable_recorded_result() = *std::move(recorded);
-      return {};
-    }
+    RETURN_IF_ERROR(read_record(collection, session));
+    if (reply) return {};
     if (request.attempt() == 0) {
       reply.emplace();
       return {};
@@ -103,7 +108,11 @@ Task<Result<messages::LocateReply>> search_document(WriteCommand& command,
     }
     return {};
   };
-  CO_RETURN_IF_ERROR(co_await command.run_step(access, step));
+  Status first_status = co_await command.run_step(access, step);
+  if (!first_status.ok() && first_status.error().code == ErrorCode::out_of_disk_space) {
+    CO_RETURN_IF_ERROR(co_await command.read_records(access, read_record));
+  }
+  if (!reply) CO_RETURN_IF_ERROR(std::move(first_status));
   while (!reply) {
     CO_RETURN_IF_ERROR(co_await search.advance(end_time));
     Status status = co_await command.run_step(access, step, search.is_repeating());
@@ -136,7 +145,8 @@ Task<Result<messages::LocateReply>> search_document(WriteCommand& command,
     if (filter != nullptr) reply->add_holder_filters(*filter);
   }
   reply->set_is_contended(!reply->holder_filters().empty());
-  reply->set_operation_time(to_underlying(context.replica.get_applied_time()));
+  reply->set_operation_time(
+      to_underlying(result_time.value_or(context.replica.get_applied_time())));
   co_return *std::move(reply);
 }
 

@@ -19,12 +19,21 @@ void copy_key_bounds(const HighWaterMark& source, HighWaterMark& target) {
   target.set_highest_key(source.highest_key());
 }
 
+bool lacks_result_time(const HighWaterMark& mark) {
+  return mark.result_time() == 0 && (!mark.packed_results().empty() || mark.has_first_result() ||
+                                     !mark.highest_record_id().empty());
+}
+
 HighWaterMark merge_transactions(HighWaterMark local, HighWaterMark incoming) {
   if (incoming.transaction_number() > local.transaction_number()) return incoming;
   if (incoming.transaction_number() < local.transaction_number()) return local;
   // The local time stays, so marks that travel back and forth still expire.
   const HighWaterMark::State state = std::max(local.state(), incoming.state());
   if (state != HighWaterMark::ACTIVE) return seal_mark(local, state);
+  // A mark with results but without their time leaves the time of all unknown.
+  local.set_result_time(lacks_result_time(local) || lacks_result_time(incoming)
+                            ? 0
+                            : std::max(local.result_time(), incoming.result_time()));
   merge_packed_results(*local.mutable_packed_results(), incoming.packed_results());
   if (incoming.has_first_result())
     local.mutable_first_result()->Swap(incoming.mutable_first_result());
@@ -98,6 +107,7 @@ void clear_transaction(HighWaterMark& mark, HighWaterMark::State state) {
   mark.clear_highest_record_id();
   mark.clear_attempt();
   mark.clear_multi_key_version();
+  mark.clear_result_time();
   if (!mark.has_bounds_key_version()) clear_key_bounds(mark);
 }
 

@@ -118,6 +118,7 @@ Result<std::optional<messages::StatementResult>> WriteSession::find_result(
 
 void WriteSession::record_result(std::uint32_t statement_index, std::string_view min,
                                  std::string_view max, const messages::StatementResult& result) {
+  has_new_result_ = true;
   extend_key_bounds(*mark_, min, max.empty() ? min : max);
   if (pack_result(*mark_->mutable_packed_results(), statement_index, result)) {
     is_changed_ = true;
@@ -195,7 +196,11 @@ void WriteSession::stage_mark() {
             mark_->transaction_number() == identity_.transaction_number(),
         "txnNumber {} wrote under a mark with txnNumber {} and state={}",
         identity_.transaction_number(), mark_->transaction_number(), int{mark_->state()});
-  mark_->set_logged_time_ms(write_batch_.get_context().catalog.get_logged_time_ms());
+  LogContext& context = write_batch_.get_context();
+  mark_->set_logged_time_ms(context.catalog.get_logged_time_ms());
+  // An earlier release would keep the field under the session's next number.
+  if (has_new_result_ && context.replica.get_cluster_version() >= ClusterVersion::release_0_4)
+    mark_->set_result_time(to_underlying(context.replica.fix_next_entry_time()));
   write_batch_.put(make_high_water_mark_key(schema_.incarnation, identity_.session()),
                    mark_->SerializeAsString());
 }

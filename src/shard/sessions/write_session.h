@@ -42,10 +42,16 @@ class WriteSession {
   void record_interval_result(std::uint32_t statement_index, const KeyInterval& interval,
                               const messages::StatementResult& result);
 
+  // Returns the time of the last entry with a result of the command, if the mark has it.
+  std::optional<HybridTime> find_result_time() const {
+    if (mark_->result_time() == 0) return std::nullopt;
+    return HybridTime{mark_->result_time()};
+  }
+
   std::uint64_t get_attempt() const { return mark_->attempt(); }
   void raise_attempt(std::uint64_t attempt);
 
-  // Stages the mark if it has changed. Call it before the step's entry is appended.
+  // Stages the mark if it has changed. The step's entry must be appended next.
   void stage_mark();
 
  private:
@@ -69,6 +75,7 @@ class WriteSession {
   // The stored mark has the command's transaction number.
   bool is_repeat_ = false;
   bool is_changed_ = false;
+  bool has_new_result_ = false;
 };
 
 }  // namespace waybill::shard

@@ -88,6 +88,8 @@ void decode_record(DocumentView record, const MutationView& mutation, bool is_fo
     change.set_kind(Change::DELETE);
   }
   change.mutable_name()->assign(record.get("n").as_string());
+  if (const ValueView number = record.get("s"); !number.is_missing())
+    change.set_statement_number(static_cast<std::uint32_t>(number.as_int32()));
   change.set_incarnation(to_underlying(split_key(document_tag, mutation.key).incarnation));
   change.mutable_document_key()->assign(record.get("k").payload());
   if (change.document_key().empty()) {
@@ -118,6 +120,15 @@ void decode_records(std::span<const MutationView> mutations,
     const DocumentView record(mutations[index].key);
     ++ordinal;
     if (!messages::is_in_scope(request, record.get("n").as_string())) continue;
+    if (!record.get(request.is_for_restore() ? "e" : "h").is_missing()) continue;
+    if (const ValueView event = record.get("e"); !event.is_missing()) {
+      Change& change = *reply.add_changes();
+      const std::string_view bytes = event.as_binary();
+      CHECK(change.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())),
+            "the event with ordinal={} is malformed", ordinal);
+      change.set_ordinal(ordinal);
+      continue;
+    }
     MutationView mutation = mutations[index - 1];
     if (run_mutation != mutations.end()) {
       if (!run) {
@@ -251,6 +262,29 @@ std::string encode_change_record(const Schema& schema, const Mutation& mutation,
   if (old_document && mutation.value && fields == nullptr) record.append_null("r");
   if (fields != nullptr) append_fields(record, *mutation.value, *fields, patch);
   return record.finish();
+}
+
+void add_statement_number(std::string& record, std::uint32_t statement_number) {
+  record = document::Builder()
+               .append_fields(DocumentView(record))
+               .append_int32("s", static_cast<std::int32_t>(statement_number))
+               .finish();
+}
+
+void hide_from_streams(std::string& record) {
+  record = document::Builder().append_fields(DocumentView(record)).append_null("h").finish();
+}
+
+std::string encode_event_record(const Mutation& mutation, std::uint32_t statement_number) {
+  MutationView view{mutation.kind, mutation.key, mutation.operand};
+  if (mutation.kind == MutationKind::put) view.value = *mutation.value;
+  Change change;
+  decode_record(DocumentView(mutation.change_record), view, /*is_for_restore=*/false, change);
+  change.set_statement_number(statement_number);
+  return document::Builder()
+      .append_string("n", change.name())
+      .append_binary("e", change.SerializeAsString())
+      .finish();
 }
 
 bool lacks_changes(std::string_view payload) {

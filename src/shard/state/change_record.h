@@ -9,6 +9,12 @@
 //   r  null      marks a replacement
 //   u  document  for an update, by path: null if removed, else an int64 that locates the new value
 //                in the mutation's bytes, which are the document or its patch
+//
+// From ClusterVersion::release_0_4, a transaction's records can also have these fields:
+//
+//   s  int32     messages::Change.statement_number
+//   h  null      the mutation is the net effect of several writes, which only a restore reads
+//   e  binary    with only `n`: the messages::Change of one such write, which only streams read
 
 #include "messages/change_reader.h"
 #include "shard/ownership/schema.h"
@@ -23,6 +29,11 @@ namespace waybill::shard {
 std::string encode_change_record(const Schema& schema, const Mutation& mutation,
                                  const storage::Value& old_document, const FieldChanges* fields,
                                  const PatchLayout* patch);
+
+void add_statement_number(std::string& record, std::uint32_t statement_number);
+void hide_from_streams(std::string& record);
+// Returns a record with the event of `mutation`, a client's write. It can follow any mutation.
+std::string encode_event_record(const Mutation& mutation, std::uint32_t statement_number);
 
 // True if neither decoder finds a change in `payload`, or reads a fragment from it.
 bool lacks_changes(std::string_view payload);

@@ -1,7 +1,9 @@
 #include "shard/transaction/commit_entry.h"
 
 #include "shard/global_index/entry_writer.h"
+#include "shard/state/change_record.h"
 #include "shard/statistics/statistics.h"
+#include "shard/transaction/session_marks.h"
 #include "shard/transaction/transaction_keys.h"
 #include "shard/write/document_writer.h"
 
@@ -20,6 +22,7 @@ struct CommitPlan {
   // By the index of their write.
   std::map<std::size_t, std::vector<GlobalKeyChange>> global_changes;
   std::size_t byte_count = 0;
+  std::uint32_t change_record_count = 0;
   // Of `mutations`, if they exceed a log entry.
   std::vector<storage::Value> fragments;
 };
@@ -38,8 +41,7 @@ std::vector<std::shared_ptr<const Schema>> find_schemas(const Catalog& catalog,
     const bool is_owned = collection != nullptr &&
                           write.storage_key.starts_with(collection->schema->document_prefix) &&
                           collection->owned.contains(get_document_key(*collection->schema, write));
-    const bool is_change = write.old_document || write.new_document;
-    schemas.push_back(is_owned && is_change ? collection->schema : nullptr);
+    schemas.push_back(is_owned ? collection->schema : nullptr);
   }
   return schemas;
 }
@@ -47,20 +49,33 @@ std::vector<std::shared_ptr<const Schema>> find_schemas(const Catalog& catalog,
 Result<CommitPlan> plan_commit(const CommitInput& input, PlanLimits limits) {
   limits.is_on_loop = false;
   CommitPlan plan;
+  const auto add_mutation = [&](Mutation mutation) {
+    plan.byte_count += get_encoded_size(mutation);
+    plan.change_record_count += mutation.change_record.empty() ? 0 : 1;
+    plan.mutations.push_back(std::move(mutation));
+  };
   for (std::size_t index = 0; index < input.writes.size(); ++index) {
     if (!input.schemas[index]) continue;
     const Schema& schema = *input.schemas[index];
     const WriteSet::Write& write = input.writes[index];
-    const DocumentChange change{get_document_key(schema, write), write.old_document,
-                                write.new_document, write.is_replacement};
+    if (write.event) {
+      add_mutation({.kind = MutationKind::remove,
+                    .key = std::string(event_key),
+                    .change_record = *write.event});
+    }
+    if (!write.old_document && !write.new_document) continue;
     ChangePlan changed;
-    RETURN_IF_ERROR(plan_change(schema, change, {.is_checked = false}, limits, changed));
+    RETURN_IF_ERROR(
+        plan_change(schema, write.get_change(schema), {.is_checked = false}, limits, changed));
     if (!changed.global_changes.empty())
       plan.global_changes[index] = std::move(changed.global_changes);
-    for (Mutation& mutation : changed.mutations) {
-      plan.byte_count += get_encoded_size(mutation);
-      plan.mutations.push_back(std::move(mutation));
+    std::string& record = changed.mutations.back().change_record;
+    if (write.event) {
+      hide_from_streams(record);
+    } else if (write.statement_number != 0) {
+      add_statement_number(record, write.statement_number);
     }
+    for (Mutation& mutation : changed.mutations) add_mutation(std::move(mutation));
   }
   if (plan.byte_count > limits.slice_bytes)
     plan.fragments = encode_fragments(plan.mutations, limits.slice_bytes);
@@ -71,20 +86,16 @@ Size get_size(const storage::Value& document) {
   return document ? Size{static_cast<std::int64_t>(document->size()), 1} : Size();
 }
 
-// Returns the number of changed documents.
-std::uint32_t count_changes(Statistics& statistics, const CommitInput& input) {
-  std::uint32_t change_count = 0;
+void record_statistics(Statistics& statistics, const CommitInput& input) {
   for (std::size_t index = 0; index < input.writes.size(); ++index) {
     const std::shared_ptr<const Schema>& schema = input.schemas[index];
-    if (!schema) continue;
     const WriteSet::Write& write = input.writes[index];
+    if (!schema || (!write.old_document && !write.new_document)) continue;
     const std::string_view key = get_document_key(*schema, write);
     statistics.record_operation(schema->incarnation, key);
     statistics.record_size_change(schema->incarnation, key,
                                   get_size(write.new_document) - get_size(write.old_document));
-    ++change_count;
   }
-  return change_count;
 }
 
 }  // namespace
@@ -111,8 +122,9 @@ Task<Status> append_commit_entry(TransactionContext& context, WriteBatch& write_
   std::size_t byte_count = 0;
   for (const WriteSet::Write& write : writes) {
     byte_count += write.storage_key.size() + get_document_bytes(write.old_document) +
-                  get_document_bytes(write.new_document);
+                  get_document_bytes(write.new_document) + get_document_bytes(write.event);
   }
+  SessionMarks marks(marker.transaction_id(), writes);
   const auto input = std::make_shared<CommitInput>(std::move(writes));
   for (bool is_appended = false; !is_appended;) {
     input->schemas = find_schemas(context.catalog, input->writes);
@@ -129,19 +141,23 @@ Task<Status> append_commit_entry(TransactionContext& context, WriteBatch& write_
           co_await fragments->commit_fragments(plan.mutations, std::move(plan.fragments)));
     }
     if (marker.coordinator_shard_id() != 0) {
-      CO_RETURN_IF_ERROR(
-          co_await wait_for_decision_capacity(context, write_batch, plan.byte_count));
+      CO_RETURN_IF_ERROR(co_await wait_for_decision_capacity(
+          context, write_batch, plan.byte_count + marks.get_byte_count()));
     } else if (write_batch.lacks_capacity()) {
       CO_RETURN_IF_ERROR(co_await write_batch.wait_for_capacity());
     }
     const WriteBatch::Step step = [&]() -> Status {
       if (find_schemas(context.catalog, input->writes) != input->schemas) return {};
+      ASSIGN_OR_RETURN(const bool is_latest, marks.load_marks(write_batch));
+      // A participant has checked them at its prepare, and can no longer refuse.
+      if (!is_latest && marker.coordinator_shard_id() == 0) return make_superseded_error();
       if (marker.commit_time() == 0)
         marker.set_commit_time(to_underlying(context.replica.fix_next_entry_time()));
       write_batch.put(std::string(commit_marker_key), marker.SerializeAsString(),
                       MutationKind::put_uncached);
-      stage_records(HybridTime{marker.commit_time()},
-                    count_changes(context.read_context.statistics, *input));
+      stage_records(HybridTime{marker.commit_time()}, plan.change_record_count);
+      marks.stage_marks(write_batch, input->writes, input->schemas);
+      record_statistics(context.read_context.statistics, *input);
       for (const auto& [index, changes] : plan.global_changes) {
         const std::shared_ptr<const Schema>& schema = input->schemas[index];
         context.document_writer.get_entry_writer().record_write(

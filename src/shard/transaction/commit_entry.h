@@ -6,7 +6,8 @@
 
 namespace waybill::shard {
 
-// Stages a transaction's own records, after its marker. `change_count` is that of the documents.
+// Stages a transaction's own records, after its marker. `change_count` is that of the change
+// records.
 using CommitRecordStager = std::function<void(HybridTime commit_time, std::uint32_t change_count)>;
 
 // Precedes the entry of about `byte_count` bytes that ends a prepared transaction. It waits for the

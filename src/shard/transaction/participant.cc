@@ -2,6 +2,7 @@
 
 #include "messages/transaction_methods.h"
 #include "shard/transaction/commit_entry.h"
+#include "shard/transaction/session_marks.h"
 #include "shard/transaction/transaction_keys.h"
 #include "storage/store/range_reader.h"
 
@@ -77,11 +78,14 @@ Task<Result<HybridTime>> Participant::log_parts(Transaction& transaction,
                  part_bytes = options.slice_bytes] { return make_parts(keys, writes, part_bytes); };
   std::vector<PreparedPart> parts =
       co_await run_evaluation(context_, transaction.write_set.get_byte_count(), std::move(encode));
+  SessionMarks marks(transaction.id, transaction.write_set.get_writes());
   for (PreparedPart& part : parts) {
     if (write_batch.lacks_capacity()) CO_RETURN_IF_ERROR(co_await write_batch.wait_for_capacity());
     const WriteBatch::Step step = [&]() -> Status {
       if (transaction.has_ended() || transaction.is_finishing) return make_aborted_error(context_);
       if (transaction.logged_part_count == 0) {
+        ASSIGN_OR_RETURN(const bool is_latest, marks.load_marks(write_batch));
+        if (!is_latest) return make_superseded_error();
         const HybridTime time = context_.replica.fix_next_entry_time();
         *part.mutable_coordinator() = transaction.coordinator = coordinator;
         part.set_prepare_time(to_underlying(time));
@@ -209,6 +213,7 @@ Task<Result<std::vector<WriteSet::Write>>> Participant::load_writes(
   CO_ASSIGN_OR_RETURN(std::vector<WriteSet::Write> writes,
                       co_await run_evaluation(context_, byte_count, std::move(decode)));
   for (WriteSet::Write& write : writes) {
+    if (write.is_event_only) continue;
     CO_ASSIGN_OR_RETURN(write.old_document, co_await context_.store.get(write.storage_key));
     co_await yield_if_needed(context_.runtime);
   }

@@ -5,6 +5,7 @@
 //
 //   "tc"                          CommitMarker of the last commit
 //   "td" id                       commit_time:8 Decision.prepares, on the coordinator of a commit
+//   "te"                          Absent. Each removal of it carries the record of one event
 //   "th"                          time:8; "td" keys of earlier snapshots may have been removed
 //   "tl" commit_time id           LateCommit
 //   "tm"                          time:8; "tl" keys of earlier commits may have been removed
@@ -21,6 +22,7 @@ namespace waybill::shard {
 inline constexpr std::string_view transaction_tag = "t";
 inline constexpr std::string_view commit_marker_key = "tc";
 inline constexpr std::string_view decision_tag = "td";
+inline constexpr std::string_view event_key = "te";
 inline constexpr std::string_view decision_horizon_key = "th";
 inline constexpr std::string_view late_commit_tag = "tl";
 inline constexpr std::string_view late_commit_horizon_key = "tm";

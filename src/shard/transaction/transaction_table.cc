@@ -99,19 +99,26 @@ void TransactionTable::end_transaction(TransactionPointer transaction) {
 }
 
 Status TransactionTable::add_write(Transaction& transaction, WriteSet::Write write,
+                                   storage::Value first_event,
                                    std::span<const Mutation> index_entries) {
   WriteSet& write_set = transaction.write_set;
   const Options& options = context_.options;
   byte_count_ -= write_set.get_byte_count();
   memory_bytes_ -= write_set.get_memory_bytes();
-  write_set.add_write(std::move(write), index_entries);
+  write_set.add_write(std::move(write), std::move(first_event), index_entries);
   memory_bytes_ += write_set.get_memory_bytes();
   byte_count_ += write_set.get_byte_count();
-  if (write_set.get_writes().size() > options.max_transaction_documents ||
-      write_set.get_memory_bytes() > options.max_transaction_bytes) {
+  if (write_set.get_document_count() > options.max_transaction_documents ||
+      write_set.get_memory_bytes() - write_set.get_event_bytes() > options.max_transaction_bytes) {
     return make_error(ErrorCode::transaction_too_large,
                       "a transaction can write at most {} documents and {} bytes on one shard",
                       options.max_transaction_documents, options.max_transaction_bytes);
+  }
+  if (write_set.get_event_bytes() > options.max_transaction_bytes) {
+    return make_error(ErrorCode::transaction_too_large,
+                      "the change events of the documents that a transaction writes more than once "
+                      "can have at most {} bytes on one shard",
+                      options.max_transaction_bytes);
   }
   if (memory_bytes_ <= options.max_total_transaction_bytes) return check_decision_space();
   return make_error(ErrorCode::write_conflict,

@@ -75,7 +75,7 @@ class TransactionTable {
   void mark_decision_lost(Transaction& transaction);
 
   // Fails if the write would exceed a limit.
-  Status add_write(Transaction& transaction, WriteSet::Write write,
+  Status add_write(Transaction& transaction, WriteSet::Write write, storage::Value first_event,
                    std::span<const Mutation> index_entries);
   // Fails on a full disk unless reserved_decision_bytes suffice to commit all write sets.
   Status check_decision_space() const;

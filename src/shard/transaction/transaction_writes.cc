@@ -6,6 +6,7 @@
 #include "messages/write_error.h"
 #include "shard/global_index/entry_writer.h"
 #include "shard/index/index_entry.h"
+#include "shard/state/change_record.h"
 #include "shard/state/write_batch.h"
 #include "shard/transaction/snapshot_reader.h"
 #include "shard/transaction/statements.h"
@@ -75,6 +76,18 @@ Result<PlannedWrite> plan_write(const WriteInput& input, PlanLimits limits) {
   return write;
 }
 
+// Returns the Write::event of each of `writes`.
+std::vector<storage::Value> encode_events(const Schema& schema,
+                                          std::span<const WriteSet::Write> writes,
+                                          const PlanLimits& limits) {
+  std::vector<storage::Value> events;
+  for (const WriteSet::Write& write : writes) {
+    events.push_back(storage::make_value(encode_event_record(
+        plan_document_mutation(schema, write.get_change(schema), limits), write.statement_number)));
+  }
+  return events;
+}
+
 Error make_conflict_error(const Schema& schema) {
   return make_error(ErrorCode::write_conflict,
                     "another operation has written the same document or unique key of {} since the "
@@ -112,7 +125,15 @@ class StatementWriter {
   }
   WriteInput make_input(int index);
   Task<Result<StatementResult>> execute_statement(int index);
-  Task<Status> apply_write(PlannedWrite& write);
+  Task<Status> apply_write(PlannedWrite& write, int index);
+  bool logs_events() const {
+    return context_.replica.get_cluster_version() >= ClusterVersion::release_0_4;
+  }
+  std::uint32_t get_statement_number(int index) const;
+  // If the transaction has written the document before, sets write.event, and returns the
+  // `first_event` of WriteSet::add_write.
+  Task<storage::Value> describe_rewrite(std::shared_ptr<const Schema> schema,
+                                        WriteSet::Write& write);
   Task<Status> lock_document(const PlannedWrite& write);
   Task<Status> lock_unique_keys(const PlannedWrite& write);
   // Returns false if it has waited instead.
@@ -216,11 +237,37 @@ Task<Result<StatementResult>> StatementWriter::execute_statement(int index) {
   };
   CO_ASSIGN_OR_RETURN(PlannedWrite write,
                       co_await run_evaluation(context_, byte_count, std::move(plan)));
-  if (write.is_change()) CO_RETURN_IF_ERROR(co_await apply_write(write));
+  if (write.is_change()) CO_RETURN_IF_ERROR(co_await apply_write(write, index));
   co_return std::move(write.effect.result);
 }
 
-Task<Status> StatementWriter::apply_write(PlannedWrite& write) {
+std::uint32_t StatementWriter::get_statement_number(int index) const {
+  if (!logs_events() || request_.first_statement_number() == 0) return 0;
+  return request_.first_statement_number() +
+         write_->statements(request_.matched_keys().empty() ? index : 0).index();
+}
+
+Task<storage::Value> StatementWriter::describe_rewrite(std::shared_ptr<const Schema> schema,
+                                                       WriteSet::Write& write) {
+  const WriteSet::Write* const earlier = get_transaction().write_set.find_write(write.storage_key);
+  if (earlier == nullptr || !logs_events()) co_return nullptr;
+  std::vector<WriteSet::Write> writes{write};
+  // Before the upgrade was finalized, an insert and a delete may have left no change.
+  if (!earlier->event && (earlier->old_document || earlier->new_document))
+    writes.push_back(*earlier);
+  std::size_t byte_count = 0;
+  for (const WriteSet::Write& each : writes)
+    byte_count += get_document_bytes(each.old_document) + get_document_bytes(each.new_document);
+  auto encode = [schema, writes = std::move(writes), limits = PlanLimits(context_.options)] {
+    return encode_events(*schema, writes, limits);
+  };
+  std::vector<storage::Value> events =
+      co_await run_evaluation(context_, byte_count, std::move(encode));
+  write.event = events.front();
+  co_return events.size() > 1 ? events.back() : nullptr;
+}
+
+Task<Status> StatementWriter::apply_write(PlannedWrite& write, int index) {
   const Schema& schema = *write.schema;
   const storage::Value& new_document = write.effect.new_document;
   if (!write.old_document) {
@@ -233,15 +280,19 @@ Task<Status> StatementWriter::apply_write(PlannedWrite& write) {
   }
   if (get_document_bytes(new_document) > get_document_bytes(write.old_document))
     CO_RETURN_IF_ERROR(context_.store.check_free_space());
+  WriteSet::Write change{schema.make_document_key(write.key),
+                         write.old_document,
+                         new_document,
+                         write.effect.is_replacement,
+                         std::move(write.effect.application.offsets),
+                         get_statement_number(index)};
+  storage::Value first_event = co_await describe_rewrite(write.schema, change);
   CO_RETURN_IF_ERROR(co_await lock_document(write));
   CO_RETURN_IF_ERROR(co_await lock_unique_keys(write));
   CO_RETURN_IF_ERROR(reader_.check_current());
   log_validation_warning(context_.runtime, write.plan);
-  CO_RETURN_IF_ERROR(
-      context_.transactions.add_write(get_transaction(),
-                                      {schema.make_document_key(write.key), write.old_document,
-                                       new_document, write.effect.is_replacement},
-                                      write.plan.mutations));
+  CO_RETURN_IF_ERROR(context_.transactions.add_write(get_transaction(), std::move(change),
+                                                     std::move(first_event), write.plan.mutations));
   if (write.plan.global_changes.empty()) co_return Status();
   co_return co_await context_.document_writer.get_entry_writer().add_transaction_holders(
       write.schema, write.key, new_document, write.plan.global_changes, request_);

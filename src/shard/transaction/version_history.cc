@@ -94,7 +94,7 @@ Status VersionHistory::record_entry(std::span<const Mutation> mutations, HybridT
     const Mutation& mutation = mutations[index];
     if (mutation.kind != MutationKind::remove_range && mutation.key.starts_with(index_tag))
       continue;
-    if (!mutation.change_record.empty()) {
+    if (!mutation.change_record.empty() && mutation.key.starts_with(document_tag)) {
       record_document(mutations.subspan(first_entry_index, index - first_entry_index), mutation,
                       common);
     } else if (mutation.key.starts_with(collection_tag)) {

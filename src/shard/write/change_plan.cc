@@ -61,6 +61,11 @@ class ChangePlanner {
     return true;
   }
 
+  Mutation make_document_mutation() && {
+    add_document();
+    return std::move(plan_.mutations.back());
+  }
+
  private:
   struct IndexChange {
     const Index& index;
@@ -286,6 +291,13 @@ Result<bool> plan_change(const Schema& schema, const DocumentChange& change,
   if (rules.is_validated && change.new_document)
     RETURN_IF_ERROR(validate_change(schema, change, plan));
   return ChangePlanner(schema, change, rules, limits, plan).make_plan();
+}
+
+Mutation plan_document_mutation(const Schema& schema, const DocumentChange& change,
+                                const PlanLimits& limits) {
+  const ChangeRules rules;
+  ChangePlan plan;
+  return ChangePlanner(schema, change, rules, limits, plan).make_document_mutation();
 }
 
 void log_validation_warning(Runtime& runtime, const ChangePlan& plan) {

@@ -93,6 +93,10 @@ struct PlanLimits {
 Result<bool> plan_change(const Schema& schema, const DocumentChange& change,
                          const ChangeRules& rules, const PlanLimits& limits, ChangePlan& plan);
 
+// Returns the last mutation of a client write's plan, which is that of the document.
+Mutation plan_document_mutation(const Schema& schema, const DocumentChange& change,
+                                const PlanLimits& limits);
+
 // Call it on the loop when the change is accepted.
 void log_validation_warning(Runtime& runtime, const ChangePlan& plan);
 

@@ -87,7 +87,7 @@ Result<WriteCommand::Blocker> WriteCommand::try_step(const KeyAccess& access, St
   }
   if (awaited < Blocker::capacity) {
     RETURN_IF_ERROR(write_batch_.check_primary());
-    if (lacks_capacity(access)) return Blocker::capacity;
+    if (!is_read_only_ && lacks_capacity(access)) return Blocker::capacity;
   }
   std::optional<messages::RequestHeader> adopted_header;
   const Collection* collection =
@@ -159,6 +159,15 @@ Step<Status> WriteCommand::run_step(const KeyAccess& access, StepFunction step, 
   ASSIGN_OR_RETURN(const Blocker blocker, try_step(access, step, is_repeating, Blocker::none));
   if (blocker == Blocker::none) return Status();
   return repeat_step(access, step, is_repeating, blocker);
+}
+
+Task<Status> WriteCommand::read_records(const KeyAccess& access, StepFunction step) {
+  is_read_only_ = true;
+  is_refusable_ = false;
+  write_batch_.release_loaded();
+  CO_RETURN_IF_ERROR(co_await run_step(access, step));
+  CO_ASSIGN_OR_RETURN(const replication::Term term, context_.replica.check_primary());
+  co_return co_await context_.replica.confirm_primary(term, get_deadline());
 }
 
 }  // namespace waybill::shard

@@ -37,6 +37,11 @@ class WriteCommand {
   // `access` and the function that `step` refers to must outlive the result.
   Step<Status> run_step(const KeyAccess& access, StepFunction step, bool is_repeating = false);
 
+  // For a request that was refused for lack of disk space, and may be the retry of an applied one.
+  // Runs a `step` that only reads retry records, without the log's capacity, and confirms that this
+  // member has every record.
+  Task<Status> read_records(const KeyAccess& access, StepFunction step);
+
   // Once a step has run, later ones then accept a higher shard version if the shard still owns
   // their keys. Work that began again after each move of any range might never end. Such a step
   // must read its document again, because the range may have moved away and back.
@@ -86,6 +91,7 @@ class WriteCommand {
   WriteBatch write_batch_;
   bool allows_moves_ = false;
   bool is_refusable_ = false;
+  bool is_read_only_ = false;
   // That of the first step, which a rename or a new shard key changes.
   std::optional<std::uint64_t> key_version_;
   // The time that the request had left at its first step.

@@ -102,6 +102,40 @@ class StatementBatch {
     return command_.run_step(slice_.access, slice_);
   }
 
+  // True if `status`, of the last execute_next, must be passed to answer_from_records.
+  bool needs_records(const Status& status) const {
+    return !status.ok() && status.error().code == ErrorCode::out_of_disk_space && !has_results() &&
+           !get_statement().is_multi();
+  }
+
+  // Answers the first statements from their retry records, and otherwise returns `refusal`. That
+  // has outcome_unknown if a later statement has a record.
+  Task<Status> answer_from_records(Error refusal) {
+    KeyAccess access;
+    std::vector<KeyInterval> intervals;
+    for (const Statement& statement : request_.statements()) {
+      if (!statement.key().empty()) access.keys.push_back(statement.key());
+      std::ranges::move(decode_intervals(statement.intervals()), std::back_inserter(intervals));
+    }
+    document::normalize_intervals(intervals);
+    access.intervals = intervals;
+    int position = 1;
+    const auto step = [&](const Collection&, WriteSession& session) -> Status {
+      for (bool is_repeat = true; is_repeat && !is_finished();) {
+        ASSIGN_OR_RETURN(is_repeat, answer_from_record(session));
+      }
+      for (; !has_results() && !refusal.outcome_unknown && position < request_.statements_size();
+           ++position) {
+        ASSIGN_OR_RETURN(const auto recorded,
+                         session.find_result(request_.statements(position).index()));
+        refusal.outcome_unknown = recorded.has_value();
+      }
+      return {};
+    };
+    CO_RETURN_IF_ERROR(co_await command_.read_records(access, step));
+    co_return refusal;
+  }
+
   // `status` is that of the last execute_next. A failure after the first result only ends the
   // reply.
   replication::PrimaryWait wait_for_commit(Status status) {
@@ -114,7 +148,12 @@ class StatementBatch {
   }
 
   bool has_results() const { return !reply_.results().empty(); }
-  std::optional<HybridTime> find_change_time() const { return write_batch_.find_change_time(); }
+  // Returns the time of the entry that made the last change, in this request or an earlier one.
+  std::optional<HybridTime> find_change_time() const {
+    return write_batch_.has_appended() || recorded_result_count_ < reply_.results_size()
+               ? write_batch_.find_change_time()
+               : recorded_result_time_;
+  }
 
  private:
   // Consecutive statements that need no search, and the step that executes them.
@@ -349,6 +388,8 @@ class StatementBatch {
     if (!recorded) return false;
     WAYBILL_PROBE(context_.runtime, "shard_write_answered_from_record");
     *reply_.add_results() = *std::move(recorded);
+    ++recorded_result_count_;
+    recorded_result_time_ = session.find_result_time();
     return true;
   }
 
@@ -378,6 +419,9 @@ class StatementBatch {
   messages::ErrorSizeLimit error_size_limit_;
   storage::Value inserted_document_;
   bool has_large_document_ = false;
+  // Of the results that retry records have supplied.
+  int recorded_result_count_ = 0;
+  std::optional<HybridTime> recorded_result_time_;
   std::shared_ptr<CompiledStatement> compiled_;
   // Of the last statement that execute_lookup left to a search.
   int search_position_ = -1;
@@ -400,6 +444,8 @@ rpc::CallTask write_documents(WriteCall& call, WriteContext& context) {
   Status status;
   while (status.ok() && batch->should_continue()) status = co_await batch->execute_next();
   turn.reset();
+  if (batch->needs_records(status))
+    status = co_await batch->answer_from_records(std::move(status).error());
   const bool has_results = batch->has_results();
   const std::optional<HybridTime> change_time = batch->find_change_time();
   replication::PrimaryWait commit = batch->wait_for_commit(std::move(status));
