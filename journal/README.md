@@ -42,6 +42,7 @@ The files describe the code at the time of the decision. [bugs/](bugs) has one w
 
 - [No loss without consent](consent_to_loss.md)
 - [Evidence of a loss from outside the disks](commit_evidence.md)
+- [Logs and lists across recoveries](recovery_identity.md)
 - [Replacing dead members without an operator](spares.md)
 - [A clean reboot while another member is down](marker_deposit.md)
 - [Zones: preferred primaries, near reads and a sole survivor](zones.md)

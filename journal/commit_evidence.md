@@ -19,7 +19,7 @@ was still running in the first case, and the damaged record was still in the fil
 | A follower that is behind | The commit index in the last heartbeat | No |
 | A former primary | What each follower had acknowledged, and so that a disk is old | No |
 | A router | The time of each write that it acknowledged, and the term of the last primary | No |
-| A non-voting member | The time of its last applied entry | As far as its store is written back |
+| A non-voting member | Its last entry, because it [gets only committed ones](recovery_identity.md) | Yes |
 | The config service | The term and the applied time, polled and logged every 2 s | Yes |
 
 All of them are lower bounds, so they travel as one message, `CommitEvidence`, in every vote. Only an election by every member consults it; any other has a quorum

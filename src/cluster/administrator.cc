@@ -166,7 +166,7 @@ std::vector<node::Problem> Administrator::find_problems(
 Result<replication::ReplicaSet> Administrator::find_replica_set(const std::string& name,
                                                                 bool may_use_settings) {
   const auto shards = runtime_.run_task(observer_.list_shards());
-  std::vector replica_sets{observer_.get_config_client().get_replica_set()};
+  std::vector replica_sets{observer_.get_config_set()};
   if (shards.ok()) {
     std::ranges::transform(shards->shards(), std::back_inserter(replica_sets),
                            messages::make_replica_set);

@@ -76,14 +76,16 @@ class Administrator {
   // Adds the running member `added`, and waits until it has caught up.
   Status add_non_voting_member(const replication::ReplicaSet& replica_set,
                                replication::Member added);
-  // Precedes every command that may give up entries. Fails if a running non-voting member has
-  // applied one that all running members of `voters` lack.
+  // Precedes every command that may give up entries. Fails if a running non-voting member holds
+  // one that all running members of `voters` lack.
   Status require_no_later_copy(const replication::ReplicaSet& voters);
   // Refuses a voter.
   Status remove_non_voting_member(const replication::ReplicaSet& replica_set,
                                   const std::string& name);
 
  private:
+  // As query_members, but waits for members that are reading their logs.
+  std::vector<node::MemberReport> query_started_members(const replication::ReplicaSet& members);
   explicit Administrator(const node::Settings& settings);
 
   // Repeats the request while the config primary is late.

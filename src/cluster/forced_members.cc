@@ -22,7 +22,7 @@ bool is_forced(const ReplicaSet& members) { return replication::get_generation(m
 
 Result<replication::MemberStatus> Administrator::query_sole_survivor(const ReplicaSet& replica_set,
                                                                      const std::string& name) {
-  const std::vector<node::MemberReport> reports = query_members({replica_set});
+  const std::vector<node::MemberReport> reports = query_started_members(replica_set);
   const auto survivor =
       std::ranges::find(reports, name, [](const auto& report) { return report.peer.name; });
   if (survivor == reports.end())
@@ -34,11 +34,12 @@ Result<replication::MemberStatus> Administrator::query_sole_survivor(const Repli
                       "{} has no data; see 'A lost replica set' in operations.md", name);
   for (const node::MemberReport& other : reports) {
     if (other.peer.name == name || !other.status.ok()) continue;
-    if (other.is_non_voting && other.status->last_time() <= survivor->status->last_time()) continue;
+    const bool is_covered = !other.status->is_starting() &&
+                            replication::has_current_log(*survivor->status, *other.status);
+    if (other.is_non_voting && is_covered) continue;
     // The new members of an earlier run answer too.
     if (is_forced(survivor->status->replica_set()) &&
-        (!survivor->status->primary_name().empty() ||
-         other.status->last_time() <= survivor->status->last_time())) {
+        (!survivor->status->primary_name().empty() || is_covered)) {
       continue;
     }
     return make_error(

@@ -26,6 +26,19 @@ bool is_non_voting(const replication::MemberStatus& status) {
 
 }  // namespace
 
+std::vector<node::MemberReport> Administrator::query_started_members(const ReplicaSet& members) {
+  const MonotonicTime deadline = runtime_.get_deadline_after(change_timeout);
+  const auto is_reading_log = [](const node::MemberReport& report) {
+    return report.status.ok() && report.status->is_starting() && report.status->damage().empty();
+  };
+  while (true) {
+    std::vector<node::MemberReport> reports = query_members({members});
+    if (std::ranges::none_of(reports, is_reading_log) || runtime_.get_monotonic_time() >= deadline)
+      return reports;
+    runtime_.run_task(pause_polling(runtime_));
+  }
+}
+
 Status Administrator::require_no_later_copy(const ReplicaSet& voters) {
   // Empty voters do not know the copy, but the catalog does, and config_members lists the config
   // service's.
@@ -43,14 +56,23 @@ Status Administrator::require_no_later_copy(const ReplicaSet& voters) {
       if (shard.name() == voters.name()) add_candidates(messages::make_replica_set(shard));
     }
   }
-  const std::vector<node::MemberReport> reports = query_members({candidates});
+  const std::vector<node::MemberReport> reports = query_started_members(candidates);
   for (const node::MemberReport& copy : reports) {
-    if (!copy.status.ok() || !is_non_voting(*copy.status)) continue;
+    if (!copy.status.ok()) continue;
+    if (copy.status->is_starting() && copy.is_non_voting) {
+      return make_error(
+          ErrorCode::illegal_operation,
+          "the non-voting member {} may hold writes that the voters lack, and is "
+          "waiting for {}. Repeat the command once it has started, or stop it to give "
+          "those writes up",
+          copy.peer.name, copy.status->waiting_for());
+    }
+    if (!is_non_voting(*copy.status)) continue;
     const auto holds_entries = [&](const node::MemberReport& voter) {
       return &voter != &copy && voter.status.ok() &&
              voter.status->replica_set().id() == copy.status->replica_set().id() &&
              (voter.status->state() == "primary" ||
-              voter.status->last_time() >= copy.status->applied_time());
+              replication::has_current_log(*voter.status, *copy.status));
     };
     if (std::ranges::any_of(reports, holds_entries)) continue;
     return make_error(ErrorCode::illegal_operation,

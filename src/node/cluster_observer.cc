@@ -31,9 +31,21 @@ Task<Result<messages::ListShardsReply>> ClusterObserver::list_shards() {
   auto reply = co_await config_client_.call_any_member(messages::config_methods::list_shards,
                                                        request, deadline);
   if (!reply.ok()) co_return reply;
-  if (!reply->shards().empty()) config_client_.expect_set_id(reply->config_set_id());
+  // The client must not expect that identifier, because the node's other parts use it too, and
+  // recover-config replaces the config service.
+  if (reply->shards().empty() && !known_shards_.shards().empty() &&
+      reply->config_set_id() != known_shards_.config_set_id()) {
+    co_return make_error(ErrorCode::wrong_peer, "config has id={:016x}, expected id={:016x}",
+                         reply->config_set_id(), known_shards_.config_set_id());
+  }
   known_shards_ = *reply;
   co_return reply;
+}
+
+replication::ReplicaSet ClusterObserver::get_config_set() const {
+  replication::ReplicaSet config_set = config_client_.get_replica_set();
+  if (!known_shards_.shards().empty()) config_set.set_id(known_shards_.config_set_id());
+  return config_set;
 }
 
 template <typename Request, typename Reply>
@@ -65,7 +77,7 @@ Task<messages::ListSettingsReply> ClusterObserver::list_settings(
 Task<std::string> ClusterObserver::describe_members() {
   const auto shards = co_await list_shards();
   std::vector<replication::ReplicaSet> replica_sets;
-  replica_sets.push_back(config_client_.get_replica_set());
+  replica_sets.push_back(get_config_set());
   for (const auto& shard : known_shards_.shards())
     replica_sets.push_back(messages::make_replica_set(shard));
   const Duration timeout = status_timeout + std::ssize(replica_sets) * handshake_time_per_set;

@@ -34,6 +34,8 @@ class ClusterObserver {
   // Returns them as `routers` in a BSON document.
   Task<Result<std::string>> describe_routers();
 
+  // The config members, with the identifier of the config service that has last listed shards.
+  replication::ReplicaSet get_config_set() const;
   replication::ReplicaSetClient& get_config_client() { return config_client_; }
 
  private:

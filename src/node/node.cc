@@ -4,6 +4,7 @@
 #include "messages/cluster_methods.h"
 #include "messages/config_methods.h"
 #include "messages/node_methods.h"
+#include "messages/settings_methods.h"
 #include "messages/shard_record.h"
 #include "node/clock_monitor.h"
 #include "node/cluster_follower.h"
@@ -202,9 +203,17 @@ Status Node::start_settings_follower() {
   if (config_server_) options.config = &config_server_->get_options();
   if (router_) options.router = &router_->get_options();
   ASSIGN_OR_RETURN(settings_follower_, SettingsFollower::create(runtime_, settings_, options));
+  if (server_) {
+    server_->register_handler(messages::settings_methods::read_own_settings,
+                              [this](auto&& /*request*/) { return read_own_settings(); });
+  }
   tasks_.spawn(
       settings_follower_->run_polls(*client_, monitor_->get_observer().get_config_client()));
   return {};
+}
+
+Task<Result<messages::ClusterSettings>> Node::read_own_settings() {
+  co_return settings_follower_->get_applied_settings();
 }
 
 replication::Options Node::make_replication_options() const {

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "messages/node.pb.h"
+#include "messages/settings.pb.h"
 #include "node/identity_file.h"
 #include "node/settings.h"
 #include "runtime/task_group.h"
@@ -74,6 +75,7 @@ class Node {
   Task<Result<replication::Registration>> read_registration(Duration timeout);
   void start_clock_monitor();
   Status start_settings_follower();
+  Task<Result<messages::ClusterSettings>> read_own_settings();
   replication::Options make_replication_options() const;
   Task<Result<messages::NodeStatus>> describe_node();
   Task<> await_recovery(Task<Status> recovery);

@@ -18,6 +18,7 @@ class SettingsFollower {
                                                           const Settings& settings,
                                                           const RunningOptions& options);
 
+  const messages::ClusterSettings& get_applied_settings() const { return applied_; }
   // Never returns.
   Task<> run_polls(rpc::Client& client, const replication::ReplicaSetClient& config);
 

@@ -2,6 +2,7 @@
 
 #include "messages/spare_methods.h"
 #include "replication/log/format.h"
+#include "replication/membership.h"
 #include "replication/replica.h"
 #include "runtime/executor.h"
 #include "runtime/file_system.h"
@@ -106,12 +107,21 @@ Task<> watch_retirement(Runtime& runtime, const rpc::Identity& identity,
   MonotonicTime check_time;
   while (true) {
     co_await sleep_for(runtime, short_check_interval);
-    if (!replica.get_status().primary_name().empty() && runtime.get_monotonic_time() < check_time)
-      continue;
+    const replication::MemberStatus status = replica.get_status();
+    if (!status.primary_name().empty() && runtime.get_monotonic_time() < check_time) continue;
+    // A new member passes through memberships that do not list it yet.
+    const replication::ReplicaSet& logged = replica.get_replica_set();
+    request.set_set_id(find_member(logged, request.name()) != nullptr ? logged.id() : 0);
+    request.set_membership_version(logged.version());
     check_time = runtime.get_deadline_after(long_check_interval);
     const Result<messages::CheckRetirementReply> reply = co_await config.call_primary_idempotent(
         methods::check_retirement, request, runtime.get_deadline_after(call_timeout));
     if (!reply.ok() || !reply->has_members()) continue;
+    // The config service's survey may be older than this member's addition.
+    if (reply->members().id() == replica.get_replica_set().id() &&
+        find_member(reply->members(), replica.get_status().primary_name()) != nullptr) {
+      continue;
+    }
     const Status retired = co_await replica.retire(reply->members());
     if (retired.ok()) co_return;
   }

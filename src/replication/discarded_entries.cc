@@ -64,12 +64,16 @@ DiscardedEntries::DiscardedEntries(MemberContext& context)
 
 void DiscardedEntries::start() { tasks_.spawn(watch_files()); }
 
-Task<Status> DiscardedEntries::save_entries(std::shared_ptr<Log> log, LogIndex first_index) {
+Task<Result<std::size_t>> DiscardedEntries::save_entries(std::shared_ptr<Log> log,
+                                                         LogIndex first_index) {
   Runtime& runtime = context_.runtime;
   const EntryId last = to_entry_id(log->get_last_position());
   std::size_t command_count = 0;
   for (LogIndex index = first_index; index <= last.index;) {
-    const EntryId previous{index - 1, *log->get_term_index().find_term(index - 1)};
+    const std::optional<Term> previous_term = log->get_term_index().find_term(index - 1);
+    if (!previous_term || index > log->get_last_index())
+      co_return make_error(ErrorCode::log_trimmed, "the log no longer holds index {}", index);
+    const EntryId previous{index - 1, *previous_term};
     std::string path = fmt::format("{}/{}-{}.segment", directory_, last.term, index);
     CO_ASSIGN_OR_RETURN(std::vector<EntryPointer> entries, co_await read_file_entries(*log, index));
     index += entries.size();
@@ -82,14 +86,14 @@ Task<Status> DiscardedEntries::save_entries(std::shared_ptr<Log> log, LogIndex f
     };
     CO_RETURN_IF_ERROR(co_await run_in_background(runtime, ThreadPool::bulk, std::move(write)));
   }
-  if (command_count == 0) co_return Status();
+  if (command_count == 0) co_return command_count;
   WAYBILL_LOG(runtime, error, "entries_discarded",
               "a recovery has given up the entries from {} to {}, of which {} are writes that may "
               "have been acknowledged; they are saved in {}",
               first_index, last.index, command_count, directory_);
   co_await list_files();
   saved_.notify_all();
-  co_return Status();
+  co_return command_count;
 }
 
 Task<> DiscardedEntries::list_files() {

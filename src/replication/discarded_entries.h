@@ -22,9 +22,9 @@ class DiscardedEntries {
 
   // Finds the files of earlier processes.
   void start();
-  // Durably copies the entries of `log` from `first_index` on, unless none is a command. The log
-  // must not change meanwhile. A repeat replaces the same files.
-  Task<Status> save_entries(std::shared_ptr<Log> log, LogIndex first_index);
+  // Durably copies the entries of `log` from `first_index` on, unless none is a command. Returns
+  // the number of commands. A repeat replaces the same files.
+  Task<Result<std::size_t>> save_entries(std::shared_ptr<Log> log, LogIndex first_index);
   const std::vector<std::string>& get_paths() const { return paths_; }
 
  private:

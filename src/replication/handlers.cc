@@ -167,8 +167,10 @@ Task<Result<FollowerReport>> serve_heartbeat(LocalMember& member, const Heartbea
   // Without its members, the heartbeat is of a term that this member knows.
   if ((heartbeat.has_members() || Term{heartbeat.term()} < core.get_term()) &&
       core.is_expelled(heartbeat.primary_name(), heartbeat.members())) {
-    co_return make_error(ErrorCode::node_not_found, "force-members has removed {}",
-                         heartbeat.primary_name());
+    Error refusal = make_error(ErrorCode::node_not_found, "force-members has removed {}",
+                               heartbeat.primary_name());
+    refusal.detail = core.get_members().SerializeAsString();
+    co_return refusal;
   }
   co_return member.get_consensus().handle_heartbeat(heartbeat);
 }

@@ -42,6 +42,7 @@ void Leadership::observe_progress() {
   confirmer_.observe_progress();
   space_admission_.observe_progress();
   maintenance_pacer_.observe_commit_index(consensus_.get_core().get_commit_index());
+  for (const auto& [name, sender] : senders_) sender->observe_commit();
 }
 
 void Leadership::begin_transfer() {

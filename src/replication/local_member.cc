@@ -54,6 +54,7 @@ Task<Status> LocalMember::start() {
   tasks_.spawn(run_log_trimmer(context_, logs_, checkpoint_server_));
   tasks_.spawn(run_leaderships());
   tasks_.spawn(log_waits());
+  tasks_.spawn(removal_check_.watch_removal());
   co_return Status();
 }
 

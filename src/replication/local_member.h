@@ -8,6 +8,7 @@
 #include "replication/control/slow_machine.h"
 #include "replication/leadership.h"
 #include "replication/loop_delay_filter.h"
+#include "replication/removal_check.h"
 #include "replication/repair.h"
 #include "replication/replica.h"
 #include "replication/shipping/entry_receiver.h"
@@ -37,6 +38,7 @@ class LocalMember final : Consensus::Listener {
   LagTracker& get_lag_tracker() { return lag_tracker_; }
   CheckpointServer& get_checkpoint_server() { return checkpoint_server_; }
   Repair& get_repair() { return repair_; }
+  RemovalCheck& get_removal_check() { return removal_check_; }
   // Of the last term that this member won, which may have ended. Null before the first.
   const std::shared_ptr<Leadership>& get_leadership() const { return leadership_; }
   // Fails with not_primary.
@@ -87,6 +89,7 @@ class LocalMember final : Consensus::Listener {
   Rebuild rebuild_;
   Repair repair_;
   DiscardedEntries discarded_entries_{context_};
+  RemovalCheck removal_check_{context_, consensus_, logs_, discarded_entries_};
   std::optional<EntryReceiver> receiver_;
   std::shared_ptr<Leadership> leadership_;
   mutable LoopDelayFilter loop_delay_filter_{context_.runtime.get_scheduler()};

@@ -16,6 +16,26 @@ std::string describe_lost_disk(const Tally& tally) {
   return fmt::format("the lost disk of {}", fmt::join(tally.lost_member_names, " or "));
 }
 
+CommitEvidence describe_commits(const Consensus& consensus, const Log& log) {
+  const Core& core = consensus.get_core();
+  const Member* own_member = find_member(core.get_members(), core.get_name());
+  CommitEvidence evidence;
+  evidence.set_set_id(consensus.get_set_id());
+  LogIndex index = std::max(core.get_commit_index(), core.get_disk_state().inherited_commit_index);
+  // Primaries before release 0.4 also sent a non-voting member uncommitted entries.
+  if (own_member != nullptr && own_member->is_non_voting() &&
+      get_cluster_version(core.get_members()) >= ClusterVersion::release_0_4) {
+    index = log.get_last_index();
+    evidence.set_time(to_underlying(log.get_last_position().time));
+  }
+  index = std::min(index, log.get_last_index());
+  if (const std::optional<Term> term = log.get_term_index().find_term(index)) {
+    evidence.set_term(to_underlying(*term));
+    evidence.set_index(index);
+  }
+  return evidence;
+}
+
 }  // namespace
 
 const char* LocalMember::get_state_name() const {
@@ -43,8 +63,13 @@ std::string LocalMember::describe_wait() const {
                        cause);
   }
   if (consensus_.is_primary()) return "a quorum to store the first entry of its term";
-  if (core.is_retired()) return "nothing, because it has been replaced and is retired; stop it";
-  if (core.has_been_removed()) return "nothing, because it has been removed from its set; stop it";
+  if (core.has_been_removed()) {
+    return fmt::format("nothing, because it has been {}; stop it{}",
+                       core.is_retired() ? "replaced and is retired" : "removed from its set",
+                       removal_check_.holds_given_up_entries()
+                           ? ", and keep its data, which has writes that were given up"
+                           : "");
+  }
   if (context_.awaits_registry && core.is_recovering()) {
     return (read_registry_ ? "the config service to list the members of its set, or trust-disk"
                            : "other nodes to list the members of its set") +
@@ -127,6 +152,7 @@ MemberStatus LocalMember::describe_status() {
     status.set_rebuild_copied_bytes(copy->get_copied_bytes());
     status.set_rebuild_total_bytes(copy->get_total_bytes());
   }
+  status.set_is_starting(!context_.is_started);
   if (!context_.is_started) return status;
 
   const Log& log = *logs_.get_active_log();
@@ -153,6 +179,8 @@ MemberStatus LocalMember::describe_status() {
   }
   status.set_first_index(log.get_term_index().get_base_index() + 1);
   status.set_last_index(log.get_last_index());
+  status.set_last_term(to_underlying(log.get_last_position().term));
+  *status.mutable_commit_evidence() = describe_commits(consensus_, log);
   status.set_last_time(to_underlying(log.get_last_position().time));
   status.set_durable_index(log.get_durable_index());
   status.set_commit_index(core.get_commit_index());

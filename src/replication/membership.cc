@@ -78,6 +78,13 @@ bool is_quorum(const ReplicaSet& replica_set,
           std::ranges::all_of(replica_set.retained_names(), is_included));
 }
 
+bool has_current_log(const MemberStatus& member, const MemberStatus& other) {
+  if (!member.has_last_term() || !other.has_last_term())
+    return member.last_time() >= other.last_time();
+  return std::pair(member.last_term(), member.last_index()) >=
+         std::pair(other.last_term(), other.last_index());
+}
+
 std::string describe_voter_repair(const ReplicaSet& replica_set) {
   if (count_voters(replica_set) < expected_voter_count) {
     return fmt::format("add one with 'replace-member {} --with NAME=HOST:PORT'",

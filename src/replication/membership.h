@@ -57,6 +57,10 @@ inline bool awaits_consent(const MemberStatus& status) {
          status.lacks_witnessed_entry();
 }
 
+// True if the log of `member` ends no earlier than that of `other`. Times cannot show that, because
+// a deposed primary appends late entries, but a member before release 0.4 reports no term.
+bool has_current_log(const MemberStatus& member, const MemberStatus& other);
+
 // Returns what an operator must do about a set that does not have expected_voter_count voters.
 std::string describe_voter_repair(const ReplicaSet& replica_set);
 

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "replication/core/election.h"
 #include "replication/log/log_check.h"
+#include "replication/log/recovery.h"
 #include "replication/membership.h"
 #include "runtime/executor.h"
 
@@ -179,6 +181,7 @@ Task<Status> Rebuild::replace_state(LogIndex minimum_index) {
       co_await copy_->request_checkpoint(context_.name, minimum_index,
                                          /*accepts_diverged_source=*/!context_.is_started));
   if (copy_->may_have_diverged()) CO_RETURN_IF_ERROR(co_await check_own_history(position));
+  CO_RETURN_IF_ERROR(co_await check_log_continues(position));
   CO_RETURN_IF_ERROR(co_await copy_checkpoint());
   co_return co_await install_repair(position);
 }
@@ -198,6 +201,26 @@ Task<Status> Rebuild::check_own_history(LogPosition position) {
       position.index, position.term);
 }
 
+Task<Status> Rebuild::check_log_continues(LogPosition position) {
+  if (context_.is_started || !replicated_entry_) co_return Status();
+  const EntryId replicated = *replicated_entry_;
+  auto scan = [&file_system = context_.runtime.get_file_system(), options = context_.options,
+               position] {
+    return scan_log(file_system, options.get_log_directory(), position, options);
+  };
+  CO_ASSIGN_OR_RETURN(
+      const RecoveredLog log,
+      co_await run_in_background(context_.runtime, ThreadPool::log, std::move(scan)));
+  if (log.discarded_entry_count == 0 || is_log_current(replicated, log.last_discarded_entry))
+    co_return Status();
+  co_return make_error(
+      ErrorCode::recovering,
+      "the log does not continue the peers' state at index={}, and may hold the "
+      "only copy of the entries through index={}; start the other members, or move "
+      "this member's data away to give those entries up",
+      position.index, log.last_discarded_entry.index);
+}
+
 Task<Status> Rebuild::merge_state(std::vector<DamagedPeer> sources, LogIndex minimum_index) {
   const Mutex::Lock pause = co_await applier_.pause();
   minimum_index = std::max(minimum_index, context_.applied_position.index);
@@ -207,6 +230,7 @@ Task<Status> Rebuild::merge_state(std::vector<DamagedPeer> sources, LogIndex min
     co_return make_error(ErrorCode::recovering, "the peers' index={} is below minimum_index={}",
                          position.index, minimum_index);
   }
+  CO_RETURN_IF_ERROR(co_await check_log_continues(position));
   CO_RETURN_IF_ERROR(co_await context_.store.verify_staged_files());
   co_return co_await install_repair(position);
 }

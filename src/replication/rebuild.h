@@ -30,6 +30,9 @@ class Rebuild {
   void start_repair(const rpc::Peer& source, LogIndex minimum_index);
   // The same from `sources`, which are all damaged. See SnapshotMerge.
   void start_merge(std::vector<DamagedPeer> sources, LogIndex minimum_index);
+  // Entries after `entry` may exist only in this member's log, so no repair before the start may
+  // install a state from which that log cannot reach them. Nullopt if the peers hold every commit.
+  void set_replicated_entry(std::optional<EntryId> entry) { replicated_entry_ = entry; }
   // Removes the files of an attempt that no other has resumed. Never returns.
   Task<> remove_abandoned_files();
   Task<> wait_until_idle() { return tasks_.wait_until_empty(); }
@@ -46,6 +49,7 @@ class Rebuild {
   Task<Status> replace_state_and_log();
   Task<Status> replace_state(LogIndex minimum_index);
   Task<Status> check_own_history(LogPosition position);
+  Task<Status> check_log_continues(LogPosition position);
   Task<> run_merge(std::vector<DamagedPeer> sources, LogIndex minimum_index);
   Task<Status> merge_state(std::vector<DamagedPeer> sources, LogIndex minimum_index);
   Task<Status> install_repair(LogPosition position);
@@ -66,6 +70,7 @@ class Rebuild {
   rpc::Peer damaged_source_;
   rpc::Peer source_;
   std::optional<CheckpointCopy> copy_;
+  std::optional<EntryId> replicated_entry_;
   bool is_repair_ = false;
   // An attempt has ended since remove_abandoned_files last looked.
   bool has_recent_attempt_ = false;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "replication/core/election.h"
 #include "replication/membership.h"
 #include "replication/methods.h"
 #include "replication/protocol.h"
@@ -16,18 +17,29 @@ namespace {
 constexpr Duration min_merge_delay = 1s;
 constexpr int max_merge_delay_doublings = 9;
 
+// Returns zero if `file_name` does not begin with an index.
+LogIndex parse_first_index(std::string_view file_name) {
+  LogIndex index = 0;
+  return absl::SimpleAtoi(std::string(file_name.substr(0, file_name.find('.'))), &index) ? index
+                                                                                         : 0;
+}
+
 // Returns the last entry of the earliest state that the log in `directory` continues. It is
 // committed: the lost state was at or after it, and the log holds the rest. Its term is zero if
 // unknown. Without a log, any state but an empty one will do.
+//
+// A condensed segment cannot be replayed, and so neither can the segments before it.
 Result<EntryId> find_log_base(FileSystem& file_system, const std::string& directory) {
   RETURN_IF_ERROR(file_system.create_directories(directory));
   ASSIGN_OR_RETURN(const auto names, file_system.list_directory(directory));
+  LogIndex last_condensed_index = 0;
   for (const std::string& name : names) {
-    LogIndex first_index = 0;
-    if (!is_segment_name(name) || !absl::SimpleAtoi(name.substr(0, name.find('.')), &first_index) ||
-        first_index == 0) {
-      continue;
-    }
+    if (is_condensed_segment_name(name))
+      last_condensed_index = std::max(last_condensed_index, parse_first_index(name));
+  }
+  for (const std::string& name : names) {
+    const LogIndex first_index = parse_first_index(name);
+    if (!is_segment_name(name) || first_index <= last_condensed_index) continue;
     ASSIGN_OR_RETURN(const auto file, file_system.open_file(fmt::format("{}/{}", directory, name),
                                                             OpenMode::read_only));
     ASSIGN_OR_RETURN(const std::string bytes, file->read_at(0, segment_header_bytes));
@@ -36,6 +48,21 @@ Result<EntryId> find_log_base(FileSystem& file_system, const std::string& direct
     return is_valid ? header->previous : EntryId{first_index - 1};
   }
   return EntryId{1};
+}
+
+// See Rebuild::set_replicated_entry. A primary holds every commit, and so does some peer while no
+// other has lost its log.
+std::optional<EntryId> find_replicated_entry(const std::vector<Result<MemberStatus>>& peers) {
+  EntryId last_entry;
+  bool has_every_log = true;
+  for (const Result<MemberStatus>& status : peers) {
+    has_every_log &= status.ok() && status->last_index() > 0;
+    if (!status.ok()) continue;
+    if (!status->primary_name().empty()) return std::nullopt;
+    const EntryId entry{status->last_index(), Term{status->last_term()}};
+    if (is_log_current(entry, last_entry)) last_entry = entry;
+  }
+  return has_every_log ? std::nullopt : std::optional(last_entry);
 }
 
 }  // namespace
@@ -163,7 +190,8 @@ Task<> Repair::check_primary() {
 
 Task<> Repair::copy_from_peer(LogIndex minimum_index) {
   if (context_.runtime.get_monotonic_time() < next_copy_time_) co_return;
-  const auto [sources, damaged_peers] = co_await find_sources(minimum_index);
+  const auto [sources, damaged_peers, replicated_entry] = co_await find_sources(minimum_index);
+  rebuild_.set_replicated_entry(replicated_entry);
   const bool is_needed = !context_.is_started || find_damage() != nullptr;
   if (!is_needed || consensus_.is_primary()) co_return;
   if (sources.empty()) co_return co_await merge_damaged_peers(damaged_peers, minimum_index);
@@ -220,7 +248,7 @@ Task<Repair::Sources> Repair::find_sources(LogIndex minimum_index) {
       replies, [](const auto& status) { return status.ok() && !status->damage().empty(); }));
   peers_version_ = version;
   expire_last_copy();
-  Sources sources;
+  Sources sources{.replicated_entry = find_replicated_entry(replies)};
   for (std::size_t index = 0; index < peers.size(); ++index) {
     const Result<MemberStatus>& status = replies[index];
     if (!status.ok()) continue;

@@ -34,6 +34,7 @@ class Repair {
   struct Sources {
     std::vector<Source> undamaged;
     std::vector<DamagedPeer> damaged;
+    std::optional<EntryId> replicated_entry;
   };
 
   const Error* find_damage() const;

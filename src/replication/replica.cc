@@ -329,10 +329,14 @@ Task<Status> Replica::retire(const ReplicaSet& members) {
     core.retire();
     core.learn_members(members);
   });
+  const Status written = co_await write_retirement_file(member_->get_context());
+  RemovalCheck& check = member_->get_removal_check();
+  co_await check.check_log(members);
   WAYBILL_LOG(member_->get_context().runtime, warning, "member_retired",
-              "another member has replaced this one in {}; stop it and delete its data",
-              members.name());
-  co_return co_await write_retirement_file(member_->get_context());
+              "another member has replaced this one in {}; stop it and {}", members.name(),
+              check.holds_given_up_entries() ? "keep its data, which has writes that were given up"
+                                             : "delete its data");
+  co_return written;
 }
 
 Task<Status> Replica::join_cluster(ClusterVersion version, std::string cluster_uuid,

@@ -9,6 +9,7 @@
 #include "config/reconciliation/recovery_plan.h"
 #include "config/reconciliation/step_delivery.h"
 #include "config/topology/shard_registration.h"
+#include "messages/settings_methods.h"
 #include "messages/shard_methods.h"
 #include "messages/shard_record.h"
 #include "runtime/executor.h"
@@ -30,10 +31,8 @@ Status require_no_shards(const Catalog& catalog) {
 
 Task<Result<ShardCatalog>> read_shard_catalog(const Context& context,
                                               replication::ReplicaSet replica_set,
-                                              std::uint64_t new_config_set_id) {
+                                              messages::ReadCatalogRequest request) {
   replication::ReplicaSetClient set = context.shards.connect_to_set(std::move(replica_set));
-  messages::ReadCatalogRequest request;
-  request.set_new_config_set_id(new_config_set_id);
   request.set_continues_repair(true);
   request.set_max_bytes(context.options.recovery_chunk_bytes);
   ShardCatalog catalog;
@@ -79,7 +78,7 @@ Task<Result<ShardCatalogs>> discover_shards(const Context& context,
         co_await context.shards.discover_replica_set(shard);
     if (!discovered.ok()) co_return suggest_current_members(discovered.error(), shard.name());
     discovered->clear_id();
-    Result<ShardCatalog> catalog = co_await read_shard_catalog(context, *std::move(discovered), 0);
+    Result<ShardCatalog> catalog = co_await read_shard_catalog(context, *std::move(discovered), {});
     if (!catalog.ok()) co_return suggest_current_members(catalog.error(), shard.name());
     shards.push_back(*std::move(catalog));
     if (shards.back().config_set_id() == messages::retired_config_set_id) {
@@ -110,12 +109,15 @@ Task<Result<ShardCatalogs>> discover_shards(const Context& context,
 
 Task<Result<ShardCatalogs>> read_catalogs_again(const Context& context,
                                                 std::span<const ShardCatalog> former_shards) {
-  const std::uint64_t config_set_id = context.log.get_replica().get_replica_set().id();
+  messages::ReadCatalogRequest claim;
+  claim.set_new_config_set_id(context.log.get_replica().get_replica_set().id());
+  for (const ShardCatalog& former : former_shards)
+    claim.add_recovered_set_ids(former.shard().set_id());
   std::vector<ShardCatalog> shards;
   for (const ShardCatalog& former : former_shards) {
-    CO_ASSIGN_OR_RETURN(shards.emplace_back(),
-                        co_await read_shard_catalog(
-                            context, messages::make_replica_set(former.shard()), config_set_id));
+    CO_ASSIGN_OR_RETURN(
+        shards.emplace_back(),
+        co_await read_shard_catalog(context, messages::make_replica_set(former.shard()), claim));
   }
   co_return std::make_shared<const std::vector<ShardCatalog>>(std::move(shards));
 }
@@ -180,12 +182,41 @@ Task<Result<messages::UserList>> read_users(const Context& context,
   co_return co_await call_set(context, set, shard_methods::read_users, listing);
 }
 
-// Leaves the indexes to the coordinator and the repair, which need the catalog.
+// Returns the latest of the members' copies. If only members before release 0.4 run, the catalog
+// gets that copy from their polls.
+Task<messages::ClusterSettings> read_settings(const Context& context,
+                                              std::span<const ShardCatalog> shards) {
+  std::vector<rpc::Peer> peers;
+  for (const ShardCatalog& shard : shards) {
+    for (const messages::ShardMember& member : shard.shard().members())
+      peers.push_back({member.name(), member.address(), shard.shard().set_id()});
+  }
+  const messages::ListSettingsRequest request;
+  std::vector<Task<Result<messages::ClusterSettings>>> calls;
+  calls.reserve(peers.size());
+  for (const rpc::Peer& peer : peers) {
+    calls.push_back(
+        context.shards.call_member(peer, messages::settings_methods::read_own_settings, request));
+  }
+  const auto copies = co_await when_all(context.runtime, std::move(calls));
+  messages::ClusterSettings latest;
+  for (const Result<messages::ClusterSettings>& copy : copies) {
+    if (copy.ok() && copy->version() > latest.version()) latest = *copy;
+  }
+  co_return latest;
+}
+
+// Leaves the indexes to the coordinator and the repair, which need the catalog. So does an operator
+// who resolves a transaction whose coordinator is lost.
 Task<Status> send_steps(const Context& context, const DesiredShard& desired,
                         const ShardCatalog& reported) {
   replication::ReplicaSetClient set =
       context.shards.connect_to_set(messages::make_replica_set(reported.shard()));
-  for (const ShardStep& step : plan_shard_steps(desired, reported)) {
+  for (ShardStep& step : plan_shard_steps(desired, reported)) {
+    if (auto* drop = std::get_if<messages::DropIncarnationRequest>(&step.request))
+      drop->set_ignores_lost_decisions(true);
+    if (auto* rename = std::get_if<messages::RenameIncarnationRequest>(&step.request))
+      rename->set_ignores_lost_decisions(true);
     if (!std::holds_alternative<messages::SetIndexesRequest>(step.request))
       CO_RETURN_IF_ERROR(co_await send_step(context, set, step));
   }
@@ -295,6 +326,7 @@ Task<Result<std::vector<std::string>>> rebuild_catalog(
   }
   CO_ASSIGN_OR_RETURN(const messages::UserList users,
                       co_await read_users(context, *shards, request, notices));
+  const messages::ClusterSettings settings = co_await read_settings(context, *shards);
   const int collection_count = plan.change.collections_size();
   CO_ASSIGN_OR_RETURN(const std::uint64_t staging_id,
                       co_await stage_collections(context, plan.change));
@@ -305,6 +337,7 @@ Task<Result<std::vector<std::string>>> rebuild_catalog(
     ClusterRecord cluster = catalog.cluster;
     cluster.MergeFrom(change.cluster());
     cluster.set_is_balancer_enabled(change.cluster().is_balancer_enabled());
+    if (settings.version() > cluster.settings().version()) *cluster.mutable_settings() = settings;
     cluster.clear_staging_id();
     cluster.clear_lacks_cluster();
     cluster.set_recovery_checksum(checksum);

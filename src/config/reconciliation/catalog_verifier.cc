@@ -44,6 +44,7 @@ bool is_lost_shard(const Status& status) {
 messages::ShardList make_shard_list(const Catalog& catalog) {
   messages::ShardList list;
   *list.mutable_former_config_set_ids() = catalog.cluster.former_config_set_ids();
+  list.set_last_shard_id(catalog.cluster.last_shard_id());
   for (const auto& [id, record] : catalog.shards) *list.add_shards() = record;
   for (const auto& [name, collection] : catalog.find_renaming_collections()) {
     if (const messages::CollectionSummary* replaced = find_replaced_collection(collection.record)) {

@@ -116,17 +116,52 @@ Error make_missing_shard_error(const messages::ShardRecord& shard) {
                     shard.name(), shard.set_id(), fmt::join(addresses, ","));
 }
 
+// Returns the last list of the last config service. Requires a shard.
+const messages::ShardList& find_last_list(std::span<const ShardCatalog> shards) {
+  const auto get_rank = [](const ShardCatalog& shard) {
+    const messages::ShardList& list = shard.shard_list();
+    return std::pair(list.former_config_set_ids_size(), list.version());
+  };
+  return std::ranges::max_element(shards, {}, get_rank)->shard_list();
+}
+
+struct ShardIds {
+  // Parallel to the shards' catalogs.
+  std::vector<std::uint32_t> ids;
+  std::uint32_t last_id = 0;
+};
+
+// Transactions, recovery tokens and the shards' routing tables name shards by their identifiers. So
+// each listed shard keeps its own, and none is used again.
+ShardIds assign_shard_ids(std::span<const ShardCatalog> shards) {
+  ShardIds assigned;
+  for (const ShardCatalog& shard : shards) {
+    assigned.last_id = std::max(assigned.last_id, shard.shard_list().last_shard_id());
+    for (const messages::ShardRecord& listed : shard.shard_list().shards())
+      assigned.last_id = std::max(assigned.last_id, listed.id());
+  }
+  for (const ShardCatalog& shard : shards) {
+    const auto& records = find_last_list(shards).shards();
+    const auto listed =
+        std::ranges::find(records, shard.shard().name(), &messages::ShardRecord::name);
+    const bool is_listed = listed != records.end() && listed->id() != 0;
+    assigned.ids.push_back(is_listed ? listed->id() : ++assigned.last_id);
+  }
+  return assigned;
+}
+
 class RecoveryPlanner {
  public:
   RecoveryPlanner(const ClusterRecord& cluster, std::span<const ShardCatalog> shards)
       : shards_(shards),
+        shard_ids_(assign_shard_ids(shards)),
         version_(cluster.recovery_version()),
         cluster_(*plan_.change.mutable_cluster() = cluster) {
     plan_.shards.resize(shards.size());
     // Ends the change streams that began under the former config service.
     plan_.change.add_lost_shards(0);
     cluster_.set_is_balancer_enabled(false);
-    cluster_.set_last_shard_id(shards.size());
+    cluster_.set_last_shard_id(shard_ids_.last_id);
     cluster_.set_shards_version(cluster.shards_version() + 1);
     for (std::size_t index = 0; index < shards.size(); ++index) add_shard(index);
   }
@@ -167,12 +202,8 @@ class RecoveryPlanner {
 
  private:
   void add_zones() {
-    const auto get_rank = [](const ShardCatalog& shard) {
-      const messages::ShardList& list = shard.shard_list();
-      return std::pair(list.former_config_set_ids_size(), list.version());
-    };
     if (shards_.empty()) return;
-    const messages::ShardList& list = std::ranges::max_element(shards_, {}, get_rank)->shard_list();
+    const messages::ShardList& list = find_last_list(shards_);
     for (messages::ShardRecord& shard : *plan_.change.mutable_shards()) {
       const auto listed =
           std::ranges::find(list.shards(), shard.name(), &messages::ShardRecord::name);
@@ -217,7 +248,7 @@ class RecoveryPlanner {
 
   void add_shard(std::size_t index) {
     const ShardCatalog& shard = shards_[index];
-    (*plan_.change.add_shards() = shard.shard()).set_id(index + 1);
+    (*plan_.change.add_shards() = shard.shard()).set_id(shard_ids_.ids[index]);
     cluster_.set_last_operation_id(
         std::max(cluster_.last_operation_id(), shard.last_operation_id() + unlogged_change_margin));
     for (const std::uint64_t incarnation : shard.dropped_incarnations()) {
@@ -257,7 +288,7 @@ class RecoveryPlanner {
     metadata.set_key_version(version_);
     reconcile_indexes(parts, record);
     for (const Part& part : parts) {
-      record.add_named_shard_ids(part.shard_index + 1);
+      record.add_named_shard_ids(shard_ids_.ids[part.shard_index]);
       // The other shard of a move may have been removed since.
       const std::uint64_t shard_version = part.collection.shard_version();
       const bool may_have_moved =
@@ -271,6 +302,7 @@ class RecoveryPlanner {
       // A shard without ranges hears of no change.
       if (!part.owned.empty()) desired.shard_version = desired.routing_version = version_;
     }
+    std::ranges::sort(*record.mutable_named_shard_ids());
     ASSIGN_OR_RETURN(*added.mutable_delta(), make_map(metadata, parts));
     const std::string database(messages::get_database_part(metadata.name()));
     if (database_names_.insert(database).second) {
@@ -319,7 +351,7 @@ class RecoveryPlanner {
     std::vector<routing::RangeView> ranges;
     for (const Part& part : parts) {
       routing::ShardVersionRecord& shard = *full_map.add_shard_versions();
-      shard.set_shard_id(part.shard_index + 1);
+      shard.set_shard_id(shard_ids_.ids[part.shard_index]);
       shard.set_shard_version(version_);
       for (const KeyInterval& interval : part.owned) {
         ranges.push_back(
@@ -336,6 +368,7 @@ class RecoveryPlanner {
   }
 
   std::span<const ShardCatalog> shards_;
+  ShardIds shard_ids_;
   std::uint64_t version_;
   RecoveryPlan plan_;
   ClusterRecord& cluster_;
@@ -386,10 +419,11 @@ bool is_removed_shard(std::span<const ShardCatalog> shards, const ShardCatalog& 
 
 void add_uncollected_marks(std::span<const ShardCatalog> shards, ClusterRecord& cluster) {
   std::map<std::pair<std::uint64_t, std::string>, std::vector<std::uint32_t>> shard_ids;
+  const ShardIds assigned = assign_shard_ids(shards);
   for (std::uint32_t index = 0; index < shards.size(); ++index) {
     for (const ShardCatalog::FormerNames& former : shards[index].former_names()) {
       for (const std::string& name : former.names())
-        shard_ids[{former.incarnation(), name}].push_back(index + 1);
+        shard_ids[{former.incarnation(), name}].push_back(assigned.ids[index]);
     }
   }
   // A collection that has returned to a former name must not inherit its own marks.

@@ -13,8 +13,8 @@
 namespace waybill::config {
 
 struct RecoveryPlan {
-  // Parallel to the shards' catalogs. The shard at index i gets the identifier i + 1.
-  // The new key_version makes every map from before the loss stale.
+  // Parallel to the shards' catalogs. The new key_version makes every map from before the loss
+  // stale.
   std::vector<DesiredShard> shards;
   // Valid once every shard has reached that state, except for its indexes.
   CatalogChange change;

@@ -12,6 +12,7 @@
 #include "config/reconciliation/lost_migration.h"
 #include "config/reconciliation/step_delivery.h"
 #include "messages/shard_methods.h"
+#include "messages/shard_record.h"
 
 namespace waybill::config {
 namespace {
@@ -184,6 +185,12 @@ Task<Result<messages::ConfirmShardReply>> confirm_shard(
   std::vector<ShardStep> repairs;
   bool has_restarted_renames = false;
   CO_RETURN_IF_ERROR(co_await context.log.reach_goal(deadline, [&]() -> Plan {
+    // The backfills must follow the list of force-members, or they could write to former members.
+    if (context.catalog.shards.contains(shard)) {
+      Plan update =
+          plan_shard_registration(context.catalog, messages::make_replica_set(state.shard()));
+      if (update.ok() && update->ByteSizeLong() > 0) return update;
+    }
     CatalogChange change;
     // The shard may have lost its fence or its copy.
     abort_shard_migration(context.catalog, shard, "a shard may have lost log entries", change);

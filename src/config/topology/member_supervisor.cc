@@ -129,11 +129,20 @@ Task<Result<messages::CheckRetirementReply>> MemberSupervisor::check_retirement(
   const RetiredMember* retired = find_retired_member(context_.catalog, request.name());
   const auto survey = term_.survey.find(request.set_name());
   // A set without a primary may yet recover from a disk that lacks the removal.
-  if (retired == nullptr || survey == term_.survey.end() || !survey->second.primary)
-    co_return reply;
+  if (survey == term_.survey.end() || !survey->second.primary) co_return reply;
   const ReplicaSet& members = survey->second.replica_set;
-  if (members.id() == retired->set_id() && find_member(members, request.name()) == nullptr)
+  // These two need no record, which force-members may have failed to log and recover-config
+  // forgets.
+  const bool is_expelled = members.id() == request.set_id() &&
+                           replication::get_generation(members) >
+                               request.membership_version() / replication::generation_version_step;
+  const bool is_former_config =
+      std::ranges::count(context_.catalog.cluster.former_config_set_ids(), request.set_id()) > 0;
+  const bool is_replaced = retired != nullptr && members.id() == retired->set_id();
+  if (is_former_config ||
+      ((is_expelled || is_replaced) && find_member(members, request.name()) == nullptr)) {
     *reply.mutable_members() = members;
+  }
   co_return reply;
 }
 

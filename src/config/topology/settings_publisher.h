@@ -26,7 +26,7 @@ class SettingsPublisher {
 
   Task<Result<messages::ClusterSettings>> serve_poll(const messages::PollSettingsRequest& request);
   Task<Result<messages::ListSettingsReply>> list_settings();
-  // After recover-config, only the members' data directories have the settings.
+  // For a copy that recover-config has not read, or that a config service on old disks lacks.
   Task<> adopt_settings(messages::ClusterSettings settings);
   // So that other changes of the catalog wake no poll.
   Task<> announce_changes();

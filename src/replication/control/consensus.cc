@@ -179,7 +179,12 @@ Task<> Consensus::send_message(rpc::Peer peer, Heartbeat heartbeat) {
   const MonotonicTime send_time = context_.runtime.get_monotonic_time();
   const Result<FollowerReport> report =
       co_await client_.call(heartbeat_method, peer, heartbeat, get_reply_deadline());
-  if (report.ok()) run_step([&](Core& core) { core.handle_heartbeat_reply(*report, send_time); });
+  if (report.ok()) {
+    run_step([&](Core& core) { core.handle_heartbeat_reply(*report, send_time); });
+  } else if (ReplicaSet members; report.error().code == ErrorCode::node_not_found &&
+                                 members.ParseFromString(report.error().detail)) {
+    run_step([&](Core& core) { core.handle_expulsion(members); });
+  }
 }
 
 Task<> Consensus::send_message(rpc::Peer peer, FollowerReport report) {

@@ -7,18 +7,32 @@ namespace {
 
 // In election timeouts. After a power cut, the config service needs about two for its own election.
 constexpr int read_timeout_factor = 5;
+// In election timeouts. A learner reads up to Options::verified_log_bytes at its start.
+constexpr int learner_start_timeout_factor = 100;
 
-// A learner has no vote in which it could state that it has applied entries that the voters lack.
+// A learner has no vote in which it could state that it holds commits that the voters lack.
 Task<> ask_learner(MemberContext& context, Consensus& consensus, rpc::Peer learner) {
   const Empty request;
-  const Result<MemberStatus> status = co_await consensus.get_control_client().call(
-      get_status_method, learner, request,
-      context.runtime.get_deadline_after(read_timeout_factor * context.options.election_timeout));
-  if (!status.ok() || status->replica_set().id() != consensus.get_set_id()) co_return;
-  CommitEvidence evidence;
-  evidence.set_set_id(status->replica_set().id());
-  evidence.set_time(status->applied_time());
-  consensus.run_step([&](Core& core) { core.observe_commit_evidence(evidence); });
+  Runtime& runtime = context.runtime;
+  const Duration timeout = context.options.election_timeout;
+  const MonotonicTime start_deadline =
+      runtime.get_deadline_after(learner_start_timeout_factor * timeout);
+  while (true) {
+    const Result<MemberStatus> status = co_await consensus.get_control_client().call(
+        get_status_method, learner, request,
+        runtime.get_deadline_after(read_timeout_factor * timeout));
+    if (!status.ok()) co_return;
+    if (status->is_starting() && status->damage().empty() &&
+        runtime.get_monotonic_time() < start_deadline) {
+      co_await sleep_for(runtime, context.options.get_heartbeat_interval());
+      continue;
+    }
+    if (status->replica_set().id() != consensus.get_set_id()) co_return;
+    CommitEvidence evidence = status->commit_evidence();
+    evidence.set_set_id(status->replica_set().id());
+    evidence.set_time(std::max(evidence.time(), status->applied_time()));
+    co_return consensus.run_step([&](Core& core) { core.observe_commit_evidence(evidence); });
+  }
 }
 
 Task<> ask_learners(MemberContext& context, Consensus& consensus) {

@@ -137,6 +137,15 @@ void Core::learn_members(const ReplicaSet& members) {
   effects_.removal = members;
 }
 
+void Core::handle_expulsion(const ReplicaSet& members) {
+  if (members.id() != local_.set_id || get_generation(members) <= get_generation(members_) ||
+      find_member(members, get_name()) != nullptr) {
+    return;
+  }
+  if (find_primary_role() != nullptr) step_down();
+  learn_members(members);
+}
+
 void Core::observe_commit_evidence(const CommitEvidence& evidence) {
   merge_evidence(commit_evidence_, evidence);
 }

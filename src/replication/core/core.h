@@ -68,6 +68,10 @@ class Core {
   // superseded.
   void adopt_disk_state(DiskState disk);
 
+  // A member of `members` has refused this one's heartbeat. Ends its part in the set if
+  // force-members has removed it.
+  void handle_expulsion(const ReplicaSet& members);
+
   // Inputs from other members. A granted real vote must not be sent before is_hard_state_durable.
   VoteReply handle_vote_request(const VoteRequest& request);
   // `reply` is nullopt if the call failed.

@@ -70,15 +70,14 @@ Task<Status> EntryReceiver::preserve_given_up_entries() {
     stop_diverged_member(*index);
     co_return make_error(ErrorCode::illegal_operation, "entry {} has been applied", *index);
   }
-  const Status saved = co_await discarded_entries_.save_entries(log, *index);
-  if (!saved.ok()) {
-    WAYBILL_LOG(context_.runtime, error, "entries_not_saved",
-                "the member keeps the entries from {} that a recovery has given up, and does not "
-                "follow {}: {}",
-                *index, primary_.name, saved.error().message);
-    co_await sleep_for(context_.runtime, save_retry_delay);
-  }
-  co_return saved;
+  const Result<std::size_t> saved = co_await discarded_entries_.save_entries(log, *index);
+  if (saved.ok()) co_return Status();
+  WAYBILL_LOG(context_.runtime, error, "entries_not_saved",
+              "the member keeps the entries from {} that a recovery has given up, and does not "
+              "follow {}: {}",
+              *index, primary_.name, saved.error().message);
+  co_await sleep_for(context_.runtime, save_retry_delay);
+  co_return saved.error();
 }
 
 Task<> EntryReceiver::run_sessions() {

@@ -11,7 +11,10 @@ EntrySender::EntrySender(MemberContext& context, Consensus& consensus, std::shar
       group_commit_(group_commit),
       runs_(runs),
       follower_name_(std::move(follower_name)),
-      reply_due_(context.runtime) {}
+      reply_due_(context.runtime) {
+  const Member* follower = find_member(consensus.get_core().get_members(), follower_name_);
+  is_non_voting_ = follower != nullptr && follower->is_non_voting();
+}
 
 Task<Result<rpc::SharedReply<PullReply>>> EntrySender::serve_pull(const PullRequest& request) {
   CO_RETURN_IF_ERROR(join_session(request));
@@ -71,8 +74,12 @@ Status EntrySender::join_session(const PullRequest& request) {
   return {};
 }
 
+LogIndex EntrySender::limit_index(LogIndex index) const {
+  return is_non_voting_ ? std::min(index, consensus_.get_core().get_commit_index()) : index;
+}
+
 bool EntrySender::has_released_entries() const {
-  return sent_entry_ && sent_entry_->index < group_commit_.get_released_index();
+  return sent_entry_ && sent_entry_->index < limit_index(group_commit_.get_released_index());
 }
 
 bool EntrySender::is_reply_due() const {
@@ -81,8 +88,9 @@ bool EntrySender::is_reply_due() const {
   const Primary& primary = *consensus_.get_core().find_primary_role();
   const bool is_deferred = primary.has_two_voting_followers() && !primary.fastest_name.empty() &&
                            primary.fastest_name != follower_name_;
-  return is_deferred ? sent_entry_ && sent_entry_->index < group_commit_.get_deferred_index()
-                     : has_released_entries();
+  return is_deferred
+             ? sent_entry_ && sent_entry_->index < limit_index(group_commit_.get_deferred_index())
+             : has_released_entries();
 }
 
 // Reads up to one window ahead.
@@ -90,9 +98,9 @@ Task<> EntrySender::read_entries() {
   const Options& options = context_.options;
   const Session session = session_;
   is_reading_ = true;
-  Result<std::vector<EntryPointer>> entries =
-      co_await log_->read_entries(sent_entry_->index + 1, group_commit_.get_released_index(),
-                                  options.pull_window * options.fragment_bytes);
+  Result<std::vector<EntryPointer>> entries = co_await log_->read_entries(
+      sent_entry_->index + 1, limit_index(group_commit_.get_released_index()),
+      options.pull_window * options.fragment_bytes);
   is_reading_ = false;
   if (!check_session(session).ok()) co_return wake_pull();
   if (entries.ok()) {
@@ -125,7 +133,9 @@ void EntrySender::add_slice(rpc::SharedReply<PullReply>& reply) {
 }
 
 const RecordRuns::Run* EntrySender::find_next_run() const {
-  return entries_.empty() ? runs_.find_run(sent_entry_->index + 1) : nullptr;
+  const RecordRuns::Run* run = entries_.empty() ? runs_.find_run(sent_entry_->index + 1) : nullptr;
+  return run != nullptr && limit_index(run->last_entry.index) == run->last_entry.index ? run
+                                                                                       : nullptr;
 }
 
 void EntrySender::add_run(rpc::SharedField& field, const RecordRuns::Run& run) {

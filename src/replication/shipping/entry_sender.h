@@ -16,6 +16,9 @@ namespace waybill::replication {
 // The primary's end of one follower's stream. Each pull permits one fragment, and waits without a
 // timeout until there is one. Fragments continue one another, and nothing is sent twice unless the
 // follower starts a new session. A caller that suspends holds a shared pointer to it.
+//
+// A non-voting member gets only committed entries, so its log is evidence of commits after a
+// reboot.
 class EntrySender {
  public:
   EntrySender(MemberContext& context, Consensus& consensus, std::shared_ptr<Log> log,
@@ -24,6 +27,10 @@ class EntrySender {
   Task<Result<rpc::SharedReply<PullReply>>> serve_pull(const PullRequest& request);
   // Call after GroupCommit has released entries.
   void wake_pull();
+  // Call after the commit index may have risen.
+  void observe_commit() {
+    if (is_non_voting_) wake_pull();
+  }
   // Fails the waiting pulls with `error`. The log and the GroupCommit are not used afterwards.
   void close(Error error);
 
@@ -37,6 +44,8 @@ class EntrySender {
 
   Status join_session(const PullRequest& request);
   Status check_session(Session session) const;
+  // Returns the last entry through `index` that the follower may receive.
+  LogIndex limit_index(LogIndex index) const;
   bool has_released_entries() const;
   bool is_reply_due() const;
   Task<> read_entries();
@@ -56,6 +65,7 @@ class EntrySender {
   const GroupCommit& group_commit_;
   RecordRuns& runs_;
   std::string follower_name_;
+  bool is_non_voting_ = false;
   std::optional<Error> closing_error_;
 
   Session session_;

@@ -56,12 +56,19 @@ Result<ConfigRecord> read_config_record(WriteBatch& write_batch) {
   return parse_config_record(value);
 }
 
-Status stage_config_set_id(WriteBatch& write_batch, std::uint64_t config_set_id,
-                           bool is_confirmed) {
+Status stage_config_set_id(WriteBatch& write_batch, std::uint64_t config_set_id, bool is_confirmed,
+                           std::span<const std::uint64_t> recovered_set_ids) {
   const LogContext& context = write_batch.get_context();
   const bool is_new = context.catalog.get_config_set_id() != config_set_id;
-  if (!is_new && !(is_confirmed && awaits_confirmation(context))) return {};
+  if (!is_new && !(is_confirmed && awaits_confirmation(context)) && recovered_set_ids.empty())
+    return {};
   ASSIGN_OR_RETURN(ConfigRecord record, read_config_record(write_batch));
+  // A delayed request of a finished recovery must not omit the shards that were added since.
+  if (!recovered_set_ids.empty() && (is_new || record.catalog_version() == 0)) {
+    RecoveredSets& recovered = *record.mutable_recovered_sets();
+    recovered.set_config_set_id(config_set_id);
+    recovered.mutable_set_ids()->Assign(recovered_set_ids.begin(), recovered_set_ids.end());
+  }
   if (is_new) {
     record.clear_catalog_version();
     record.clear_epoch_id();

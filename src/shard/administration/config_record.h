@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+
 // The value of config_set_id_key. Call the functions that take a WriteBatch only inside its steps.
 
 #include "messages/shard_administration.pb.h"
@@ -12,7 +14,9 @@ Result<ConfigRecord> read_config_record(WriteBatch& write_batch);
 
 // Passes the shard to `config_set_id`. It keeps the list of shards of the former config service.
 // `is_confirmed` says that the new catalog has nothing for the shard that the shard lacks.
-Status stage_config_set_id(WriteBatch& write_batch, std::uint64_t config_set_id, bool is_confirmed);
+// See ReadCatalogRequest for `recovered_set_ids`.
+Status stage_config_set_id(WriteBatch& write_batch, std::uint64_t config_set_id, bool is_confirmed,
+                           std::span<const std::uint64_t> recovered_set_ids = {});
 
 // The check of stage_catalog_version, against the applied state and without a log entry.
 Task<Status> check_catalog_history(LogContext& context, const messages::CatalogHistory& history);

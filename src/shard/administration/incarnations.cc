@@ -117,7 +117,7 @@ Task<Status> rename_incarnation(LogContext& context,
     const Collection* collection = context.catalog.find_collection(incarnation);
     if (collection == nullptr || collection->record.shard_version() >= shard_version) return {};
     RETURN_IF_ERROR(Schema::compile(metadata));
-    RETURN_IF_ERROR(drain_transactions(write_batch, incarnation));
+    RETURN_IF_ERROR(drain_transactions(write_batch, incarnation, request.ignores_lost_decisions()));
     CollectionRecord record = collection->record;
     // No write has used the name of a reverted rename.
     if (record.metadata().name() != metadata.name() && request.shard_version() == 0)
@@ -148,7 +148,8 @@ Task<Status> drop_incarnation(LogContext& context,
   WriteBatch write_batch(context);
   const WriteBatch::Step step = [&]() -> Status {
     if (context.catalog.is_dropped(incarnation)) return {};
-    RETURN_IF_ERROR(drain_before_departure(write_batch, incarnation));
+    RETURN_IF_ERROR(
+        drain_before_departure(write_batch, incarnation, {}, request.ignores_lost_decisions()));
     CollectionRecord tombstone;
     tombstone.set_is_dropped(true);
     if (const Collection* collection = context.catalog.find_collection(incarnation)) {

@@ -168,7 +168,9 @@ Task<Result<messages::ShardCatalog>> read_catalog(LogContext& context,
     const bool is_confirmed =
         !request.continues_repair() ||
         std::ranges::none_of(context.catalog.get_collections(), lacks_indexes);
-    return stage_config_set_id(write_batch, id, is_confirmed);
+    const auto& set_ids = request.recovered_set_ids();
+    return stage_config_set_id(write_batch, id, is_confirmed,
+                               std::span(set_ids.data(), set_ids.size()));
   };
   CO_RETURN_IF_ERROR(co_await write_batch.commit_step(claim));
   messages::ShardCatalog description;

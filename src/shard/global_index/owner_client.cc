@@ -5,7 +5,9 @@
 #include "messages/config_methods.h"
 #include "messages/global_index_methods.h"
 #include "messages/routing_fetch.h"
+#include "replication/membership.h"
 #include "runtime/await_calls.h"
+#include "shard/ownership/catalog.h"
 
 namespace waybill::shard {
 namespace {
@@ -34,6 +36,7 @@ OwnerClient::OwnerClient(Runtime& runtime, LogContext& context, rpc::Client& cli
               [this](const routing::RoutingRequest& request, MonotonicTime deadline) {
                 return messages::fetch_routing(peers_.get_config_client(), request, deadline);
               }),
+      context_(context),
       load_mutex_(runtime),
       tasks_(runtime, WorkClass::point) {}
 
@@ -42,9 +45,11 @@ Task<Status> OwnerClient::load_shards(MonotonicTime deadline) {
   CO_ASSIGN_OR_RETURN(const messages::ListShardsReply reply,
                       co_await peers_.get_config_client().call_any_member(
                           config_methods::list_shards, request, deadline));
-  if (reply.version() < shards_version_) co_return Status();
+  if (reply.config_set_id() != config_set_id_ || reply.version() < shards_version_)
+    co_return Status();
   shards_version_ = reply.version();
-  for (const messages::ShardRecord& shard : reply.shards()) shards_[ShardId{shard.id()}] = shard;
+  for (const messages::ShardRecord& shard : reply.shards())
+    shards_[ShardId{shard.id()}] = std::make_shared<const messages::ShardRecord>(shard);
   co_return Status();
 }
 
@@ -59,21 +64,32 @@ Task<> OwnerClient::refresh_after_failure(std::string name) {
 template <typename Request, typename Reply>
 Task<Result<Reply>> OwnerClient::call_owner(rpc::Method<Request, Reply> method, ShardId shard,
                                             const Request& request, MonotonicTime deadline) {
+  if (const std::uint64_t id = context_.catalog.get_config_set_id();
+      std::exchange(config_set_id_, id) != id) {
+    shards_.clear();
+    shards_version_ = 0;
+  }
   if (!shards_.contains(shard)) {
     const Mutex::Lock lock = co_await load_mutex_.lock();
     if (!shards_.contains(shard)) CO_RETURN_IF_ERROR(co_await load_shards(deadline));
   }
   if (!shards_.contains(shard))
     co_return make_error(ErrorCode::unavailable, "the address of shard {} is unknown", shard);
-  Result<Reply> reply = co_await peers_.get_client(shards_.at(shard))
-                            .call_primary_idempotent(method, request, deadline);
+  const std::shared_ptr<const messages::ShardRecord> owner = shards_.at(shard);
+  replication::ReplicaSetClient& client = peers_.get_client(*owner);
+  const std::uint64_t generation = replication::get_generation(client.get_replica_set());
+  Result<Reply> reply = co_await client.call_primary_idempotent(method, request, deadline);
+  // The reply may be from a member that force-members has removed meanwhile.
+  if (reply.ok() &&
+      replication::get_generation(peers_.get_client(*owner).get_replica_set()) != generation) {
+    reply = make_error(ErrorCode::unavailable, "force-members has replaced its members");
+  }
   if (reply.ok() && reply->results_size() != request.items_size()) {
     reply = make_error(ErrorCode::protocol_error, "{} results answer {} items",
                        reply->results_size(), request.items_size());
   }
   if (!reply.ok()) {
-    reply.error().message =
-        fmt::format("shard {}: {}", shards_.at(shard).name(), reply.error().message);
+    reply.error().message = fmt::format("shard {}: {}", owner->name(), reply.error().message);
   }
   co_return reply;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <set>
 
 #include "messages/global_index.pb.h"
@@ -45,7 +46,10 @@ class OwnerClient {
   Runtime& runtime_;
   ShardPeers peers_;
   routing::RoutingCache tables_;
-  std::map<ShardId, messages::ShardRecord> shards_;
+  const LogContext& context_;
+  // As the config service config_set_id_ lists them. Another one's versions are not comparable.
+  std::map<ShardId, std::shared_ptr<const messages::ShardRecord>> shards_;
+  std::uint64_t config_set_id_ = 0;
   std::uint64_t shards_version_ = 0;
   Mutex load_mutex_;
   std::set<std::string> refreshing_names_;

@@ -74,6 +74,12 @@ Status Catalog::apply_mutation(const Mutation& mutation) {
                      parse_record<ConfigRecord>(
                          std::string_view(*mutation.value).substr(sizeof(config_set_id_))));
     confirmed_term_ = record.confirmed_term();
+    has_catalog_version_ = record.catalog_version() != 0;
+    recovered_sets_ = record.recovered_sets();
+    listed_shards_.clear();
+    for (const messages::ShardRecord& shard : record.shard_list().shards()) {
+      if (shard.set_id() != 0) listed_shards_[shard.set_id()] = shard;
+    }
     return {};
   }
   if (key == logged_time_key) {
@@ -125,9 +131,23 @@ void Catalog::clear() {
   migration_.Clear();
   logged_time_ms_ = 0;
   config_set_id_ = 0;
+  has_catalog_version_ = false;
+  listed_shards_.clear();
+  recovered_sets_.Clear();
   confirmed_term_ = unlogged_term_ = 0;
   applied_fence_.reset();
   end_pending_change();
+}
+
+const messages::ShardRecord* Catalog::find_listed_shard(std::uint64_t set_id) const {
+  const auto found = listed_shards_.find(set_id);
+  return found == listed_shards_.end() ? nullptr : &found->second;
+}
+
+bool Catalog::is_omitted_by_recovery(std::uint64_t set_id) const {
+  return set_id != 0 && !recovered_sets_.set_ids().empty() &&
+         recovered_sets_.config_set_id() == config_set_id_ &&
+         std::ranges::count(recovered_sets_.set_ids(), set_id) == 0;
 }
 
 void Catalog::end_pending_change() {

@@ -55,6 +55,12 @@ class Catalog {
   std::int64_t get_logged_time_ms() const { return logged_time_ms_; }
   // Zero until a config service has claimed the shard.
   std::uint64_t get_config_set_id() const { return config_set_id_; }
+  // False from the claim of a config service until the shard has logged a version of its catalog.
+  bool has_catalog_version() const { return has_catalog_version_; }
+  // Returns the last record of the replica set `set_id` that the shard has logged, or null.
+  const messages::ShardRecord* find_listed_shard(std::uint64_t set_id) const;
+  // True if recover-config has built the current catalog without the replica set `set_id`.
+  bool is_omitted_by_recovery(std::uint64_t set_id) const;
 
   // See ConfigRecord.confirmed_term.
   std::uint64_t get_confirmed_term() const { return std::max(confirmed_term_, unlogged_term_); }
@@ -105,6 +111,10 @@ class Catalog {
   MigrationRecord migration_;
   std::int64_t logged_time_ms_ = 0;
   std::uint64_t config_set_id_ = 0;
+  bool has_catalog_version_ = false;
+  // By ShardRecord.set_id.
+  std::map<std::uint64_t, messages::ShardRecord> listed_shards_;
+  RecoveredSets recovered_sets_;
   std::uint64_t confirmed_term_ = 0;
   std::uint64_t unlogged_term_ = 0;
   std::optional<Fence> applied_fence_;

@@ -10,16 +10,18 @@ namespace {
 
 class Drain final : public WriteBatch::Preparation {
  public:
-  Drain(LogContext& context, const storage::KeyRange& range, bool awaits_commits)
+  Drain(LogContext& context, const storage::KeyRange& range, bool awaits_commits,
+        bool ignores_lost_decisions)
       : context_(context),
         locks_(context.catalog.get_locks()),
         range_(range),
         awaits_commits_(awaits_commits),
+        ignores_lost_decisions_(ignores_lost_decisions),
         barrier_(locks_, range),
         deadline_(context.runtime.get_deadline_after(context.options.transaction_drain_timeout)) {}
 
   Task<Status> run() override {
-    while (LockTable::Holder* const holder = locks_.find_holder(range_)) {
+    while (LockTable::Holder* const holder = locks_.find_holder(range_, ignores_lost_decisions_)) {
       if (holder->get_state() == LockTable::Holder::State::active) {
         locks_.end_holder(*holder);
       } else if (!co_await holder->get_condition().wait(deadline_)) {
@@ -43,6 +45,7 @@ class Drain final : public WriteBatch::Preparation {
   LockTable& locks_;
   storage::KeyRange range_;
   bool awaits_commits_;
+  bool ignores_lost_decisions_;
   LockTable::Barrier barrier_;
   MonotonicTime deadline_;
 };
@@ -66,13 +69,15 @@ bool is_last_range(const Catalog& catalog, IncarnationId incarnation, const KeyI
 }
 
 Status drain_interval(WriteBatch& write_batch, IncarnationId incarnation,
-                      const KeyInterval& interval, bool awaits_commits) {
+                      const KeyInterval& interval, bool awaits_commits,
+                      bool ignores_lost_decisions) {
   LogContext& context = write_batch.get_context();
   const Collection* collection = context.catalog.find_collection(incarnation);
   if (collection == nullptr) return {};
   const storage::KeyRange range =
       make_interval_range(collection->schema->document_prefix, interval);
-  bool is_drained = context.catalog.get_locks().find_holder(range) == nullptr;
+  bool is_drained =
+      context.catalog.get_locks().find_holder(range, ignores_lost_decisions) == nullptr;
   if (is_drained && awaits_commits) {
     ASSIGN_OR_RETURN(const WriteBatch::RangeContent unfinished,
                      write_batch.read_range(storage::make_prefix_range(unfinished_commit_tag), 1));
@@ -82,20 +87,23 @@ Status drain_interval(WriteBatch& write_batch, IncarnationId incarnation,
   WAYBILL_PROBE(context.runtime, "transactions_drained");
   // The repeated step must read the range again.
   write_batch.finish_change();
-  write_batch.set_preparation(std::make_unique<Drain>(context, range, awaits_commits));
+  write_batch.set_preparation(
+      std::make_unique<Drain>(context, range, awaits_commits, ignores_lost_decisions));
   return write_batch.request_preparation();
 }
 
 }  // namespace
 
-Status drain_transactions(WriteBatch& write_batch, IncarnationId incarnation) {
-  return drain_interval(write_batch, incarnation, {}, false);
+Status drain_transactions(WriteBatch& write_batch, IncarnationId incarnation,
+                          bool ignores_lost_decisions) {
+  return drain_interval(write_batch, incarnation, {}, false, ignores_lost_decisions);
 }
 
 Status drain_before_departure(WriteBatch& write_batch, IncarnationId incarnation,
-                              const KeyInterval& interval) {
+                              const KeyInterval& interval, bool ignores_lost_decisions) {
   return drain_interval(write_batch, incarnation, interval,
-                        is_last_range(write_batch.get_context().catalog, incarnation, interval));
+                        is_last_range(write_batch.get_context().catalog, incarnation, interval),
+                        ignores_lost_decisions);
 }
 
 }  // namespace waybill::shard

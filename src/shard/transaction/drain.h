@@ -12,12 +12,17 @@ namespace waybill::shard {
 // transactions have been aborted and the others have ended, and no transaction writes there
 // meanwhile. If a coordinator does not decide in time, WriteBatch::run_step fails with
 // `unavailable`.
-Status drain_transactions(WriteBatch& write_batch, IncarnationId incarnation);
+//
+// With `ignores_lost_decisions`, a transaction that awaits an operator keeps its locks across the
+// step. Its commit omits the writes of keys that the shard no longer has.
+Status drain_transactions(WriteBatch& write_batch, IncarnationId incarnation,
+                          bool ignores_lost_decisions = false);
 
 // The same for a step after which the shard may lose `interval`. A shard without ranges can be
 // removed at any time, so before its last one goes, it also waits until the other participants of
 // its commits have finished them.
 Status drain_before_departure(WriteBatch& write_batch, IncarnationId incarnation,
-                              const document::KeyInterval& interval = {});
+                              const document::KeyInterval& interval = {},
+                              bool ignores_lost_decisions = false);
 
 }  // namespace waybill::shard

@@ -43,8 +43,11 @@ LockTable::Holder* LockTable::find_holder(const storage::KeyRange& range,
   return nullptr;
 }
 
-LockTable::Holder* LockTable::find_holder(const storage::KeyRange& range) const {
-  return find_holder(range, [](const Holder& /*holder*/) { return true; });
+LockTable::Holder* LockTable::find_holder(const storage::KeyRange& range,
+                                          bool ignores_lost_decisions) const {
+  return find_holder(range, [=](const Holder& holder) {
+    return !ignores_lost_decisions || !holder.is_decision_lost;
+  });
 }
 
 void LockTable::add_lock(Holder& holder, std::string_view key) {

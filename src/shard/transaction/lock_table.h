@@ -46,8 +46,11 @@ class LockTable {
     HybridTime get_prepare_time() const { return prepare_time_; }
     std::size_t get_lock_count() const { return locks_.size(); }
     std::vector<std::string_view> list_locked_keys() const;
-    // Notified when it ends.
+    // Notified when it ends, and when its decision is found to be lost.
     Condition& get_condition() { return changed_; }
+
+    // Its coordinator cannot tell the outcome, so only an operator ends it.
+    bool is_decision_lost = false;
 
    private:
     friend class LockTable;
@@ -77,7 +80,7 @@ class LockTable {
 
   bool empty() const { return locks_.empty(); }
   Holder* find_holder(std::string_view key) const;
-  Holder* find_holder(const storage::KeyRange& range) const;
+  Holder* find_holder(const storage::KeyRange& range, bool ignores_lost_decisions = false) const;
 
   // Requires that no other holder has `key`. A Holder must end before it is destroyed.
   void add_lock(Holder& holder, std::string_view key);

@@ -13,8 +13,11 @@ replication::ReplicaSetClient& ShardPeers::get_client(const messages::ShardRecor
   if (!client) {
     client = std::make_unique<replication::ReplicaSetClient>(
         context_.runtime, client_, messages::make_replica_set(shard), context_.options.client);
-  } else if (shard.membership_version() > client->get_replica_set().version()) {
-    client->update_replica_set(messages::make_replica_set(shard));
+  }
+  for (const messages::ShardRecord* known :
+       {&shard, context_.catalog.find_listed_shard(shard.set_id())}) {
+    if (known != nullptr && known->membership_version() > client->get_replica_set().version())
+      client->update_replica_set(messages::make_replica_set(*known));
   }
   return *client;
 }
@@ -28,19 +31,30 @@ replication::ReplicaSetClient& ShardPeers::get_config_client() {
 
 Task<ShardPeers::Presence> ShardPeers::look_up_shard(const messages::ShardRecord& shard) {
   const Options& options = context_.options;
+  const Catalog& catalog = context_.catalog;
+  // The recovery may be waiting for this shard's transactions.
+  if (!catalog.has_catalog_version() && catalog.is_omitted_by_recovery(shard.set_id()))
+    co_return Presence::replaced;
   messages::ListShardsRequest request;
   request.set_is_linearizable(true);
   const Result<messages::ListShardsReply> reply =
       co_await get_config_client().call_primary_idempotent(
           messages::config_methods::list_shards, request,
           context_.runtime.get_deadline_after(options.transaction_call_timeout));
-  if (!reply.ok() || !reply->refusal().empty() || shard.id() > reply->last_shard_id())
+  if (!reply.ok() || !reply->refusal().empty() || reply->shards().empty())
     co_return Presence::listed;
-  const auto listed = std::ranges::find(reply->shards(), shard.id(), &messages::ShardRecord::id);
-  if (listed == reply->shards().end()) co_return Presence::removed;
-  if (shard.set_id() != 0 && listed->set_id() != shard.set_id()) co_return Presence::replaced;
-  get_client(shard).update_replica_set(messages::make_replica_set(*listed));
-  co_return Presence::listed;
+  // A recovery before release 0.4 has given the shards new identifiers, from 1 on.
+  const auto listed = std::ranges::find_if(reply->shards(), [&](const messages::ShardRecord& each) {
+    return shard.set_id() != 0 ? each.set_id() == shard.set_id() : each.id() == shard.id();
+  });
+  if (listed != reply->shards().end()) {
+    get_client(shard).update_replica_set(messages::make_replica_set(*listed));
+    co_return Presence::listed;
+  }
+  const bool is_removed =
+      shard.id() <= reply->last_shard_id() && !catalog.is_omitted_by_recovery(shard.set_id()) &&
+      std::ranges::count(reply->shards(), shard.id(), &messages::ShardRecord::id) == 0;
+  co_return is_removed ? Presence::removed : Presence::replaced;
 }
 
 }  // namespace waybill::shard

@@ -17,14 +17,15 @@ class ShardPeers {
     // Also if the config service does not answer.
     listed,
     removed,
-    // reset-shard has given its name to another replica set.
+    // reset-shard has given its name to another replica set, or recover-config has discarded it.
     replaced,
   };
 
   // `context` is first used by the methods.
   ShardPeers(LogContext& context, rpc::Client& client) : context_(context), client_(client) {}
 
-  // The result lives as long as this object.
+  // The result lives as long as this object. It has the newer of the members in `shard` and those
+  // that this shard has logged, because members that force-members has removed may still answer.
   replication::ReplicaSetClient& get_client(const messages::ShardRecord& shard);
   replication::ReplicaSetClient& get_config_client();
   // For a shard that does not answer. Also updates its client's addresses.

@@ -85,8 +85,9 @@ void TransactionTable::remove_transaction(const Transaction& transaction) {
 }
 
 void TransactionTable::mark_decision_lost(Transaction& transaction) {
-  if (!transaction.has_ended() && !std::exchange(transaction.is_decision_lost, true))
-    lost_decision_count_.add_value(1);
+  if (transaction.has_ended() || std::exchange(transaction.is_decision_lost, true)) return;
+  lost_decision_count_.add_value(1);
+  transaction.get_condition().notify_all();
 }
 
 void TransactionTable::end_transaction(TransactionPointer transaction) {

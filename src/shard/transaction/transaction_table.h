@@ -43,8 +43,6 @@ struct Transaction : LockTable::Holder {
   // A task of the primary is asking for the decision, or logging it.
   bool is_resolving = false;
   bool is_finishing = false;
-  // Its coordinator's shard has been reset, so an operator decides.
-  bool is_decision_lost = false;
 };
 
 using TransactionPointer = std::shared_ptr<Transaction>;

@@ -1,5 +1,6 @@
 // force-members, while the lost members are only cut off.
 
+#include "messages/spare_methods.h"
 #include "replication/methods.h"
 #include "simulation/scenarios/scenario.h"
 
@@ -31,6 +32,17 @@ class ForcedMembersScenario : public Scenario {
                                                    members_, no_deadline));
   }
 
+  // Leaves the replies to its heartbeats as the only source.
+  void hide_removal(Process& member) {
+    member.detach_from_set();
+    intercept_replies(replication::vote_method.id, MessageAction::drop, survivor_->get_name(),
+                      member.get_name());
+    for (const Process* config : cluster_.get_members("config")) {
+      intercept_replies(messages::spare_methods::check_retirement.id, MessageAction::drop,
+                        config->get_name(), member.get_name());
+    }
+  }
+
   Process* survivor_ = nullptr;
   std::vector<Process*> lost_;
   replication::ReplicaSet members_;
@@ -51,8 +63,8 @@ TEST_F(ForcedMembersScenario, LostMembersThatReturnCannotTakeTheSetBack) {
 
   // The two never hear that they are removed, and so elect a primary of their own, again and again.
   for (Process* member : lost_) {
-    member->detach_from_set();
-    intercept_replies(replication::vote_method.id, MessageAction::drop, survivor_->get_name(),
+    hide_removal(*member);
+    intercept_replies(replication::heartbeat_method.id, MessageAction::drop, survivor_->get_name(),
                       member->get_name());
     member->start();
   }
@@ -66,6 +78,21 @@ TEST_F(ForcedMembersScenario, LostMembersThatReturnCannotTakeTheSetBack) {
   EXPECT_EQ(survivor_->get_status().term(), term);
   EXPECT_EQ(count_applications(write), 1);
   for (Process* member : lost_) member->retire();
+}
+
+TEST_F(ForcedMembersScenario, RefusedHeartbeatRemovesFormerPrimary) {
+  for (Process* member : lost_) member->kill();
+  ASSERT_TRUE(force_members().ok());
+  EXPECT_EQ(&wait_for_primary("shard0"), survivor_);
+  for (Process* member : lost_) {
+    hide_removal(*member);
+    member->start();
+  }
+  world_.run_for(3s);
+  for (Process* member : lost_) {
+    EXPECT_THAT(member->get_status().waiting_for(), testing::HasSubstr("has been removed"));
+    member->retire();
+  }
 }
 
 }  // namespace

@@ -5,7 +5,8 @@ Trigger: a follower is down during a move, whose segments the other members cond
 then loses its disk, and the third member starts with a MANIFEST that is unreadable for 8 s.
 Expected: once the damage has ended, the set has every document.
 --control omits the move. --late-follower keeps the move, and starts the follower after the damage,
-which shows that the member recovers if it waits.
+which shows that the member recovers if it waits. With --damaged-log there is no move, and the gap
+in the log is a corrupt entry that the store has applied.
 """
 
 import glob
@@ -19,6 +20,9 @@ from harness import IS_CONTROL, run_case, wait_until
 from recovery_support import accept_lost_entries, wait_for_replication
 
 DAMAGE_S = 8
+DAMAGES_LOG = "--damaged-log" in sys.argv
+MOVES_RANGE = not IS_CONTROL and not DAMAGES_LOG
+LABEL = b"the first entry that the lagging follower lacks"
 
 
 def insert_orders(database, first_key):
@@ -27,12 +31,21 @@ def insert_orders(database, first_key):
         database.orders.insert_many({"_id": key, "label": os.urandom(3000)} for key in keys)
 
 
-def invert_byte(path):
+def invert_byte(path, offset=20):
     with open(path, "r+b") as file:
-        file.seek(20)
+        file.seek(offset)
         value = file.read(1)[0]
-        file.seek(20)
+        file.seek(offset)
         file.write(bytes([value ^ 0xFF]))
+
+
+def damage_label(log_directory):
+    for path in sorted(glob.glob(f"{log_directory}/*.segment"))[:-1]:
+        with open(path, "rb") as file:
+            offset = file.read().find(LABEL)
+        if offset >= 0:
+            return invert_byte(path, offset)
+    raise RuntimeError("no complete segment has the label")
 
 
 def check_repair():
@@ -48,18 +61,23 @@ def check_repair():
         insert_orders(client.app, 0)
         wait_for_replication(deployment, primary, lagging)
         lagging.stop(signal.SIGTERM)
+        client.app.orders.update_one({"_id": 0}, {"$set": {"label": LABEL}})
         insert_orders(client.app, 500)
-        if not IS_CONTROL:
+        if MOVES_RANGE:
             client.admin.command("moveChunk", "app.labels", find={"_id": 0}, to="shard0")
         insert_orders(client.app, 1000)
         log_directory = f"{member.data_directory}/replication/log*"
         wait_until(
-            lambda: IS_CONTROL or len(glob.glob(f"{log_directory}/*.condensed")) > 3, "condensing"
+            lambda: not MOVES_RANGE or len(glob.glob(f"{log_directory}/*.condensed")) > 3,
+            "condensing",
         )
         time.sleep(3)
 
         primary.stop()
-        member.stop()
+        # SIGTERM writes the store back, so it does not need the damaged entry.
+        member.stop(signal.SIGTERM if DAMAGES_LOG else signal.SIGKILL)
+        if DAMAGES_LOG:
+            damage_label(log_directory)
         (manifest,) = glob.glob(f"{member.data_directory}/store/*/MANIFEST*")
         invert_byte(manifest)
         if "--late-follower" not in sys.argv:

@@ -11,10 +11,12 @@ Expected: the look-ups find the inserts, and their keys stay unique.
 Got: the two former members serve for up to 10 s more, and shard1 stores the index entries on them.
 The look-ups miss acknowledged documents for good, and their unique keys can be inserted again.
 
+With --inbound, only the calls to the two succeed again, so they cannot learn of their removal.
 --control inserts only after both former members have been retired. Requires root, unshare, ip and
 nft.
 """
 
+import sys
 import time
 
 from partitioned_router import enter_network_namespace, run_nft
@@ -28,12 +30,14 @@ from pymongo.errors import DuplicateKeyError  # noqa: E402
 INSERT_COUNT, TRIAL_COUNT = 20, 3
 
 
-def cut_off(members):
+def cut_off(members, allows_inbound=False):
     ports = "{ " + ", ".join(str(member.port) for member in members) + " }"
     run_nft(
+        "flush ruleset\n"
         "add table ip faults\n"
         "add chain ip faults drops { type filter hook output priority 0; }\n"
-        f"add rule ip faults drops meta skgid != {ports} tcp dport {ports} drop\n"
+        f"add rule ip faults drops meta skgid != {ports} tcp dport {ports} "
+        f"{'accept' if allows_inbound else 'drop'}\n"
         f"add rule ip faults drops meta skgid {ports} tcp sport != {ports} "
         f"tcp dport != {ports} drop"
     )
@@ -58,7 +62,10 @@ def run_trial():
         deployment.run(
             "force-members", "shard0", "--keep", survivor.name, "--with", addresses, "--yes"
         )
-        run_nft("flush ruleset")
+        if "--inbound" in sys.argv:
+            cut_off(former_members, allows_inbound=True)
+        else:
+            run_nft("flush ruleset")
         heal_time = time.monotonic()
 
         def wait_for_retirement():
@@ -70,6 +77,7 @@ def run_trial():
         wait_for_retirement() if IS_CONTROL else time.sleep(2)
         for key in range(INSERT_COUNT):
             parcels.insert_one({"_id": key, "reference": key})
+        run_nft("flush ruleset")
         wait_for_retirement()
         print(f"both were retired {time.monotonic() - heal_time:.1f} s after the network healed")
 
