@@ -11,6 +11,8 @@ namespace {
 void add_to_indexes(Catalog& catalog, const Collection& collection) {
   if (collection.record.state() == CollectionRecord::RENAMING)
     catalog.renaming_names.insert(collection.get_name());
+  if (collection.record.is_in_database_drop())
+    catalog.database_drop_names.insert(collection.get_name());
   if (!collection.record.zone_ranges().empty()) catalog.zoned_names.insert(collection.get_name());
   for (const ShardId owner : collection.get_table().get_owners())
     catalog.range_counts[owner] += collection.get_table().get_range_count(owner);
@@ -18,6 +20,7 @@ void add_to_indexes(Catalog& catalog, const Collection& collection) {
 
 void remove_from_indexes(Catalog& catalog, const Collection& collection) {
   catalog.renaming_names.erase(collection.get_name());
+  catalog.database_drop_names.erase(collection.get_name());
   catalog.zoned_names.erase(collection.get_name());
   for (const ShardId owner : collection.get_table().get_owners())
     catalog.range_counts.at(owner) -= collection.get_table().get_range_count(owner);

@@ -67,6 +67,11 @@ struct Catalog {
     return std::ranges::subrange(collections.lower_bound(database + '.'),
                                  collections.lower_bound(database + '/'));
   }
+  // Returns the names of the database's collections that have is_in_database_drop.
+  auto find_database_drop_names(const std::string& database) const {
+    return std::ranges::subrange(database_drop_names.lower_bound(database + '.'),
+                                 database_drop_names.lower_bound(database + '/'));
+  }
   // Returns the entries of `collections` in the state RENAMING.
   auto find_renaming_collections() const {
     return renaming_names | std::views::transform([this](const std::string& name) -> const auto& {
@@ -95,6 +100,7 @@ struct Catalog {
   CollectionMap staged_collections;
   // Indexes of both. No staged collection is being renamed.
   std::set<std::string> renaming_names;
+  std::set<std::string> database_drop_names;
   std::set<std::string> zoned_names;
   std::map<ShardId, std::size_t> range_counts;
   std::map<ShardId, messages::ShardRecord> shards;

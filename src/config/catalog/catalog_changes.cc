@@ -41,9 +41,11 @@ Task<Status> decode_changes(const messages::ChangeSource& source, std::string_vi
     rename.set_name(name);
     rename.set_new_name(new_name);
   }
-  for (const std::string& name : entry.removed_databases()) {
-    add_change(Change::DROP_DATABASE, messages::is_in_scope(source.request, name + "."))
-        .set_name(name);
+  for (const auto* names : {&entry.removed_databases(), &entry.emptied_databases()}) {
+    for (const std::string& name : *names) {
+      add_change(Change::DROP_DATABASE, messages::is_in_scope(source.request, name + "."))
+          .set_name(name);
+    }
   }
   for (const messages::ShardRecord& shard : entry.shards()) {
     Change& change = add_change(Change::SHARD, true);

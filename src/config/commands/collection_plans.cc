@@ -87,6 +87,7 @@ Plan start_incarnation(const Catalog& catalog, CollectionMetadata metadata,
                        std::vector<std::string> split_keys, HybridTime now) {
   RETURN_IF_ERROR(validate_collection_name(metadata.name()));
   RETURN_IF_ERROR(require_no_rename_to(catalog, metadata.name()));
+  RETURN_IF_ERROR(require_no_database_drop(catalog, metadata.name()));
   RETURN_IF_ERROR(check_database_case(catalog, messages::get_database_part(metadata.name())));
   CatalogChange change;
   ASSIGN_OR_RETURN(
@@ -288,12 +289,10 @@ Plan plan_drop(const Catalog& catalog, const messages::DropCollectionRequest& re
 Plan plan_database_drop(const Catalog& catalog, const std::string& database,
                         IncarnationId last_incarnation) {
   CatalogChange change;
-  // The target that a rename replaces is listed until the rename is complete.
+  // A rename into the database must not end during its drop.
   for (const auto& [name, source] : catalog.find_renaming_collections()) {
-    const messages::CollectionSummary* replaced = find_replaced_collection(source.record);
-    if (replaced != nullptr &&
-        messages::get_database_part(replaced->metadata().name()) == database &&
-        IncarnationId{replaced->metadata().incarnation()} <= last_incarnation) {
+    if (messages::get_database_part(source.record.rekeyed_metadata().name()) == database &&
+        source.get_incarnation() <= last_incarnation) {
       RETURN_IF_ERROR(require_active(source));
     }
   }
@@ -305,10 +304,11 @@ Plan plan_database_drop(const Catalog& catalog, const std::string& database,
       continue;
     }
     if (state == CollectionRecord::RENAMING) RETURN_IF_ERROR(require_active(collection));
-    if (state == CollectionRecord::DROPPING) {
+    if (collection.record.has_tombstones() || collection.record.is_in_database_drop()) {
       dropping = &collection;
     } else {
       start_drop(catalog, collection, change);
+      change.mutable_collections()->rbegin()->mutable_record()->set_is_in_database_drop(true);
     }
   }
   if (change.ByteSizeLong() > max_drop_bytes) omit_built_indexes(change);
@@ -316,6 +316,31 @@ Plan plan_database_drop(const Catalog& catalog, const std::string& database,
   if (dropping != nullptr) RETURN_IF_ERROR(require_active(*dropping));
   if (is_database_empty(catalog, database)) change.add_removed_databases(database);
   return change;
+}
+
+Status require_no_database_drop(const Catalog& catalog, std::string_view collection_name) {
+  const std::string database(messages::get_database_part(collection_name));
+  if (catalog.find_database_drop_names(database).empty()) return {};
+  return make_deferral("database {} is being dropped", database);
+}
+
+void remove_dropped_collection(const Catalog& catalog, const Collection& dropped,
+                               CatalogChange& change) {
+  change.add_removed_collections(dropped.get_name());
+  if (!dropped.record.is_in_database_drop()) return;
+  const std::string database(messages::get_database_part(dropped.get_name()));
+  const auto is_removed = [&](const std::string& name) {
+    return std::ranges::count(change.removed_collections(), name) > 0;
+  };
+  // Drops tend to finish in the order of their names.
+  if (!std::ranges::all_of(catalog.find_database_drop_names(database) | std::views::reverse,
+                           is_removed))
+    return;
+  if (std::ranges::all_of(catalog.find_collections(database) | std::views::keys, is_removed)) {
+    change.add_removed_databases(database);
+  } else {
+    change.add_emptied_databases(database);
+  }
 }
 
 bool is_database_empty(const Catalog& catalog, const std::string& database) {

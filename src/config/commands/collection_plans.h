@@ -43,6 +43,14 @@ Plan plan_drop(const Catalog& catalog, const messages::DropCollectionRequest& re
 Plan plan_database_drop(const Catalog& catalog, const std::string& database,
                         IncarnationId last_incarnation);
 
+// Defers while the database of `collection_name` is being dropped. No collection may appear in it
+// meanwhile, because its writes would precede the dropDatabase event and yet survive.
+Status require_no_database_drop(const Catalog& catalog, std::string_view collection_name);
+
+// Removes the record of `dropped`, and ends the drop of its database if it is the last of that.
+void remove_dropped_collection(const Catalog& catalog, const Collection& dropped,
+                               CatalogChange& change);
+
 // True if `database` has a record and no collection in any state.
 bool is_database_empty(const Catalog& catalog, const std::string& database);
 

@@ -81,6 +81,30 @@ TEST_F(CollectionPlansTest, RetriedDropsSpareTheSuccessor) {
   EXPECT_TRUE(is_goal_reached(plan_database_drop(catalog_, "tracking", IncarnationId{1})));
 }
 
+TEST_F(CollectionPlansTest, DatabaseDropEndsWithItsLastCollectionAndPrecedesCreations) {
+  const auto remove_collection = [this](const std::string& dropped_name) {
+    CatalogChange change;
+    remove_dropped_collection(catalog_, get_collection(dropped_name), change);
+    commit_plan(change);
+    return change;
+  };
+  const IncarnationId any_incarnation{UINT64_MAX};
+  commit_plan(plan_creation(catalog_, "tracking.scans", HybridTime{}));
+  activate_collection("tracking.scans");
+  commit_plan(plan_creation(catalog_, "tracking.depots", HybridTime{}));
+  commit_plan(plan_incarnation_drop(1));
+  commit_plan(plan_database_drop(catalog_, "tracking", any_incarnation));
+  EXPECT_TRUE(remove_collection("tracking.scans").emptied_databases().empty());
+  EXPECT_TRUE(is_deferral(plan_creation(catalog_, "tracking.scans", HybridTime{})));
+  EXPECT_TRUE(require_no_database_drop(catalog_, "tracking2.scans").ok());
+  EXPECT_EQ(remove_collection(name).emptied_databases_size(), 1);
+  EXPECT_TRUE(catalog_.databases.contains("tracking"));
+
+  activate_collection("tracking.depots");
+  commit_plan(plan_database_drop(catalog_, "tracking", any_incarnation));
+  EXPECT_EQ(remove_collection("tracking.depots").removed_databases_size(), 1);
+}
+
 TEST_F(CollectionPlansTest, HashedCollectionStartsOnEveryShard) {
   commit_plan(plan_shard_key("tracking.scans", "{'_id': 'hashed'}"));
   EXPECT_EQ(get_collection("tracking.scans").get_table().get_owners().size(), 3U);

@@ -199,7 +199,8 @@ Task<Result<messages::ConfigAcknowledgement>> CommandService::drop_database(
       request.identity(), CommandKind::database_drop,
       [&] { return plan_database_drop(catalog_, request.name(), last_incarnation); }};
   CO_RETURN_IF_ERROR(co_await commands_.run_command(std::move(command)));
-  // The record's removal needs a ticket of its own, or a late request could undo enableSharding.
+  // A primary of release 0.3 leaves the record. Its removal needs a ticket of its own, or a late
+  // request could undo enableSharding.
   if (!identity.is_continuation() && is_database_empty(catalog_, request.name())) {
     co_return commands_.request_continuation();
   }

@@ -39,6 +39,7 @@ Plan plan_rename(const Catalog& catalog, const messages::RenameCollectionRequest
   RETURN_IF_ERROR(require_active(*source));
   RETURN_IF_ERROR(check_map_size(*source, source->ranges.get_byte_count()));
   RETURN_IF_ERROR(require_no_rename_to(catalog, request.target()));
+  RETURN_IF_ERROR(require_no_database_drop(catalog, request.target()));
   RETURN_IF_ERROR(check_database_case(catalog, messages::get_database_part(request.target())));
   RETURN_IF_ERROR(messages::refuse_view(source->record.metadata()));
   if (request.has_expected_target()) RETURN_IF_ERROR(check_expected_target(target, request));

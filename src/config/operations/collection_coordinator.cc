@@ -148,6 +148,8 @@ Task<> CollectionCoordinator::finish_step(const Step& step, Finisher finish) {
   co_await context_.commit_until_done([&]() -> Plan {
     const Collection* collection = find_collection_at(step);
     if (collection == nullptr) return CatalogChange();
+    if (step.state == CollectionRecord::CREATING)
+      RETURN_IF_ERROR(require_no_database_drop(context_.catalog, step.collection));
     log_finished_step(step);
     return finish(*collection);
   });
@@ -327,7 +329,7 @@ Task<Status> CollectionCoordinator::drop_incarnation(const Step& step) {
     log_finished_step(step);
     *edit_cluster(context_.catalog, change).add_uncollected_marks() =
         describe_marks(*dropped, get_named_shards(context_.catalog, *dropped));
-    change.add_removed_collections(dropped->get_name());
+    remove_dropped_collection(context_.catalog, *dropped, change);
     return true;
   });
   co_return Status();
