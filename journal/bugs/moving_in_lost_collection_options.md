@@ -9,4 +9,8 @@
 **Fix:** The procedure first creates each collection with the source's options, and finally compares options and indexes. The copy and the replay
 bypass validation, because the source may hold documents that are older than its validator.
 
-**Test:** `tests/regressions/clients/moving_in_loses_collection_options.py`, which now runs the script of the manual itself.
+A second tester found that the replay script could omit all writes during the copy. A stream of a busy `mongod` has no resume token until an event
+has been read, and `resume_after=None` means "now". The script now reads until it has one.
+
+**Tests:** `tests/regressions/clients/moving_in_loses_collection_options.py` and `clients/moving_in_script_loses_writes.py`, which run the
+manual's own scripts.
