@@ -133,7 +133,9 @@ Task<Status> confirm_primary(const ChangeSource& source) {
 
 // Fails if the reader's last entry is not in this log, because a recovery has given it up.
 Task<Status> check_same_history(const ChangeSource& source) {
-  auto& [runtime, replica, request, tail, late_changes] = source;
+  Replica& replica = source.replica;
+  const ChangesRequest& request = source.request;
+  const ChangeTail* const tail = source.tail;
   const LogIndex last_index = request.next_index() - 1;
   if (last_index > replica.get_last_position().index && replica.is_primary()) {
     // The log of a former primary may be shorter too.
@@ -156,7 +158,7 @@ Task<Status> check_same_history(const ChangeSource& source) {
 
 Task<Result<ChangesReply>> read_reply(const ChangeSource& source, ChangeDecoder decode,
                                       const GapReader& has_gap) {
-  auto& [runtime, replica, request, tail, late_changes] = source;
+  auto& [runtime, replica, request, tail, late_changes, entry_charge, fragment_charge] = source;
   if (replica.is_primary()) {
     const HybridTime closed_time = HybridTime{request.through_time()};
     // A new stream starts at the reported time, which must cover a successor's writes.
@@ -195,9 +197,16 @@ Task<Result<ChangesReply>> read_reply(const ChangeSource& source, ChangeDecoder 
                                                      : request.last_entry_time());
     co_return reply;
   }
+  // The entries, and changes whose overhead can be that of small documents.
+  constexpr std::size_t copy_count = 3;
+  entry_charge = co_await get_memory_budget(runtime, MemoryUse::change_reads)
+                     .acquire(copy_count * request.max_bytes());
   CO_ASSIGN_OR_RETURN(std::vector<EntryPointer> entries,
                       co_await replica.read_applied_entries(index, request.max_bytes()));
   entries.resize(std::min<std::size_t>(entries.size(), end.index + 1 - index));
+  std::size_t entry_bytes = 0;
+  for (const EntryPointer& entry : entries) entry_bytes += entry->payload.size();
+  entry_charge.resize(copy_count * entry_bytes);
   replication::LogPosition last;
   std::size_t reply_bytes = 0;
   for (std::size_t offset = 0; offset < entries.size(); ++offset) {

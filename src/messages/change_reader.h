@@ -6,6 +6,7 @@
 #include "messages/changes.pb.h"
 #include "replication/replica.h"
 #include "replication/replica_set_client.h"
+#include "runtime/memory_budget.h"
 
 namespace waybill::messages {
 
@@ -59,6 +60,9 @@ struct ChangeSource {
   const ChangeTail* tail = nullptr;
   // May be null.
   const LateChanges* late_changes = nullptr;
+  // For the entries that are read, and for the fragments of large writes, with their changes.
+  mutable MemoryCharge entry_charge{};
+  mutable MemoryCharge fragment_charge{};
 };
 
 // The changes that take effect before the entry that logs them. The ChangeDecoder omits them.

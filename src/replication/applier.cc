@@ -189,6 +189,8 @@ Task<Status> Applier::apply_slice() {
     context_.applied_position = entry->position;
     progress_time_ = context_.runtime.get_scheduler().get_recent_time();
     failure_.reset();
+    // A small entry can put a whole large document in the memtable.
+    if (context_.store.is_overloaded()) break;
   }
   finish_slice();
   co_return Status();

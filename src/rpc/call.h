@@ -7,15 +7,13 @@
 #include <cstdint>
 #include <exception>
 #include <memory>
-#include <optional>
 #include <span>
 
 #include "base/result.h"
-#include "base/scoped_count.h"
 #include "rpc/admission.h"
 #include "rpc/method.h"
 #include "rpc/shared_reply.h"
-#include "runtime/scheduler.h"
+#include "runtime/memory_budget.h"
 
 namespace waybill::rpc {
 
@@ -77,7 +75,7 @@ class Call : public ListHook<> {
   bool is_reusable = false;
   bool was_request_shared = false;
   // Its share of the server's limit on large requests.
-  std::optional<ScopedCount> large_request_charge;
+  MemoryCharge large_request_charge;
 
  private:
   std::unique_ptr<std::byte[]> frame_;

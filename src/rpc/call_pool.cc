@@ -62,7 +62,7 @@ void CallPool::release_call(Call& call) {
   std::unique_ptr<Call> released(&call);
   call.unlink();
   call.destroy_coroutine();
-  call.large_request_charge.reset();
+  if (call.large_request_charge) call.large_request_charge = {};
   std::vector<std::unique_ptr<Call>>& idle_calls = call.pool->idle_calls_;
   if (!call.is_reusable || idle_calls.size() == max_idle_call_count || !owns_request(call)) return;
   call.clear_reply();

@@ -225,14 +225,15 @@ class Server::Connection final : ServerConnection::Dispatcher,
     call.admission = admission;
     call.arrival_time = arrival_time;
     call.byte_count = frame.body.size() + request_overhead_bytes;
-    call.context = {work_class, true, ++server_.last_request_id_,
-                    header.timeout ? arrival_time + *header.timeout : no_deadline};
+    const bool is_client_work = work_class == WorkClass::point || work_class == WorkClass::bulk;
+    call.context = {
+        work_class, true, is_client_work ? transport_.get_caller_id() : std::uint16_t{0},
+        ++server_.last_request_id_, header.timeout ? arrival_time + *header.timeout : no_deadline};
     call.is_parsing = is_large;
     call.is_reusable = false;
-    if (frame.body.size() > fragment_bytes && work_class != WorkClass::control &&
-        work_class != WorkClass::maintenance) {
-      call.large_request_charge.emplace(server_.connection_group_->large_request_bytes,
-                                        call.byte_count);
+    if (frame.body.size() > fragment_bytes && is_client_work) {
+      call.large_request_charge =
+          get_memory_budget(runtime_, MemoryUse::large_requests).add_charge(call.byte_count);
     }
     if (is_large) {
       parse_large_request(call, runtime_, std::move(*assembled));

@@ -14,6 +14,8 @@ constexpr std::size_t max_batch_frames = 32;
 constexpr Duration fragment_timeout = 1s;
 // Of the credits that are sent while a request is arriving. See Client::get_credit_time.
 constexpr Duration forced_credit_interval = 25ms;
+// A caller that reads nothing for this long gives up its replies if the node lacks memory.
+constexpr Duration stalled_output_timeout = 3s;
 
 Error reject_frame(const Frame& frame) {
   return make_error(ErrorCode::protocol_error, "unexpected frame kind={}",
@@ -61,12 +63,28 @@ std::set<std::string> ConnectionGroup::list_outdated_callers(MonotonicTime since
 // The request's own size does not count, so that smaller ones cannot starve it.
 bool ConnectionGroup::has_large_request_capacity() const {
   const MonotonicTime since = runtime.get_scheduler().get_recent_time() - fragment_timeout;
-  std::size_t byte_count = large_request_bytes;
+  std::size_t byte_count = get_memory_budget(runtime, MemoryUse::large_requests).get_used_bytes();
   for (const ServerConnection& connection : connections) {
     if (connection.fragment_time_ > since)
       byte_count += connection.assembler_.count_admitted_bytes();
   }
   return byte_count < max_large_request_bytes;
+}
+
+Task<> ConnectionGroup::close_stalled_connections() {
+  while (runtime.get_memory().has_excess_replies()) {
+    const MonotonicTime since = runtime.get_monotonic_time() - stalled_output_timeout;
+    const auto stalled = std::ranges::find_if(connections, [&](const ServerConnection& connection) {
+      return connection.reported_bytes_ > 0 && connection.output_progress_time_ < since;
+    });
+    if (stalled == connections.end()) {
+      co_await sleep_for(runtime, stalled_output_timeout / 8);
+      continue;
+    }
+    WAYBILL_LOG(runtime, warning, "stalled_connection_closed", "peer={} unsent_bytes={}",
+                stalled->stream_->get_peer_address(), stalled->reported_bytes_);
+    stalled->dispatcher_.handle_close();
+  }
 }
 
 ServerConnection::ServerConnection(ConnectionGroup& group, Dispatcher& dispatcher,
@@ -75,9 +93,26 @@ ServerConnection::ServerConnection(ConnectionGroup& group, Dispatcher& dispatche
       runtime_(group.runtime),
       dispatcher_(dispatcher),
       stream_(runtime_, std::move(stream), [this] { handle_replacement(); }),
+      caller_id_(runtime_.get_memory().allocate_caller_id()),
       writer_(*stream_) {
   stream_->set_handler(*this);
   group_.connections.push_back(*this);
+}
+
+ServerConnection::~ServerConnection() {
+  runtime_.get_memory().update_unsent_bytes(caller_id_, reported_bytes_, 0);
+}
+
+// Replication has its own windows, and must not be held back by requests or hold them back.
+void ServerConnection::update_unsent_bytes() {
+  const std::size_t byte_count = carries_only_control_ ? 0 : writer_.get_queued_bytes();
+  if (byte_count == reported_bytes_) return;
+  if (byte_count < reported_bytes_ || reported_bytes_ == 0)
+    output_progress_time_ = get_recent_time();
+  NodeMemory& memory = runtime_.get_memory();
+  memory.update_unsent_bytes(caller_id_, std::exchange(reported_bytes_, byte_count), byte_count);
+  if (memory.has_excess_replies() && group_.tasks.get_task_count() == 0)
+    group_.tasks.spawn(group_.close_stalled_connections());
 }
 
 FrameHeader ServerConnection::make_header(FrameKind kind, std::uint64_t call_id) const {
@@ -102,6 +137,7 @@ Status ServerConnection::send_answer(FrameKind kind, std::uint64_t call_id, Work
   if (work_class <= WorkClass::point && !carries_only_control_) urgent_reply_time_ = now;
   if (work_class == WorkClass::maintenance) maintenance_reply_time_ = now;
   writer_.write_frame(frame, work_class);
+  update_unsent_bytes();
   --unanswered_count_;
   return {};
 }
@@ -205,13 +241,16 @@ Status ServerConnection::handle_frame(const Frame& frame) {
     case FrameKind::cancel:
       if (dispatcher_.cancel_request(frame.header.call_id)) return {};
       writer_.withdraw_frame(frame.header.call_id);
+      update_unsent_bytes();
       dispatcher_.handle_output_progress();
       return {};
     case FrameKind::credit:
       writer_.handle_credit(frame.header);
+      update_unsent_bytes();
       return {};
     case FrameKind::ping: {
       writer_.reopen_window();
+      update_unsent_bytes();
       Pong pong;
       pong.set_running_request_count(unanswered_count_ + writer_.get_queued_count());
       return write_frame(*stream_, make_header(FrameKind::pong, frame.header.call_id), &pong);
@@ -274,6 +313,7 @@ void ServerConnection::handle_replacement() {
 void ServerConnection::handle_drain() {
   drain_time_ = get_recent_time();
   writer_.write_fragments();
+  update_unsent_bytes();
   stream_->resume_reading();
   dispatcher_.handle_output_progress();
 }

@@ -12,7 +12,8 @@
 #include "rpc/handshake.h"
 #include "rpc/io/io_thread_pool.h"
 #include "rpc/reverse_streams.h"
-#include "runtime/runtime.h"
+#include "runtime/memory_budget.h"
+#include "runtime/task_group.h"
 
 namespace waybill::rpc {
 
@@ -24,7 +25,7 @@ inline constexpr std::size_t max_large_request_bytes = 128 * mebibyte;
 // What the connections of one server share. It outlives them. Server documents the measurements.
 struct ConnectionGroup {
   ConnectionGroup(Runtime& node_runtime, const Identity& node_identity)
-      : runtime(node_runtime), identity(node_identity) {}
+      : runtime(node_runtime), identity(node_identity), tasks(node_runtime, WorkClass::point) {}
 
   // Call it before the server listens.
   void configure_io_threads(const IoOptions& options);
@@ -35,17 +36,18 @@ struct ConnectionGroup {
   std::size_t count_unsent_maintenance_bytes(MonotonicTime since) const;
   std::set<std::string> list_outdated_callers(MonotonicTime since) const;
   bool has_large_request_capacity() const;
+  // While the unsent replies exceed their limit, closes the connections that read none of them.
+  Task<> close_stalled_connections();
 
   Runtime& runtime;
   const Identity& identity;
   ReverseStreams reverse_streams;
-  // Of the large requests that are queued or running.
-  std::size_t large_request_bytes = 0;
   // When a fragment last arrived.
   MonotonicTime fragment_time = MonotonicTime::min();
   IntrusiveList<ServerConnection> connections;
   // Null if all connections stay on the state loop.
   std::unique_ptr<IoThreadPool> io_threads;
+  TaskGroup tasks;
 };
 
 // The server's end of one connection: its handshake, framing, fragments, flow control and pings.
@@ -76,7 +78,10 @@ class ServerConnection final : StreamHandler, public ListHook<> {
   };
 
   ServerConnection(ConnectionGroup& group, Dispatcher& dispatcher, std::unique_ptr<Stream> stream);
+  ~ServerConnection();
 
+  // For TaskContext::caller_id.
+  std::uint16_t get_caller_id() const { return caller_id_; }
   // Null until the caller's hello has been accepted, which precedes its requests.
   const AcceptedHello* get_hello() const { return hello_ ? &*hello_ : nullptr; }
 
@@ -116,6 +121,8 @@ class ServerConnection final : StreamHandler, public ListHook<> {
   MonotonicTime get_recent_time() const { return runtime_.get_scheduler().get_recent_time(); }
   FrameHeader make_header(FrameKind kind, std::uint64_t call_id) const;
   void update_drain_time();
+  // Follows every change of writer_'s queue.
+  void update_unsent_bytes();
 
   ConnectionGroup& group_;
   Runtime& runtime_;
@@ -134,6 +141,10 @@ class ServerConnection final : StreamHandler, public ListHook<> {
   MonotonicTime maintenance_reply_time_ = MonotonicTime::min();
   MonotonicTime fragment_time_;
   MonotonicTime forced_credit_time_ = MonotonicTime::min();
+  // What NodeMemory knows of writer_'s queue, and when that last began or shrank.
+  std::size_t reported_bytes_ = 0;
+  MonotonicTime output_progress_time_;
+  std::uint16_t caller_id_;
   bool carries_only_control_ = true;
   bool is_read_only_ = false;
   FrameWriter writer_;

@@ -21,6 +21,7 @@ namespace waybill {
 class Executor;
 class FileSystem;
 class Network;
+class NodeMemory;
 class Reactor;
 
 // Everything that one process of one node may observe or affect. It outlives the node's objects.
@@ -78,6 +79,8 @@ class Runtime : public WorkClock {
   MetricsRegistry& get_metrics() { return metrics_; }
   IntrusiveList<DelayGauge>& get_delay_gauges() { return delay_gauges_; }
   Logger& get_logger() { return logger_; }
+  // See memory_budget.h.
+  NodeMemory& get_memory();
 
   // `counts` has one element per probe name and outlives the runtime.
   void set_probe_counts(ProbeCounts* counts) { probe_counts_ = counts; }
@@ -96,6 +99,8 @@ class Runtime : public WorkClock {
  private:
   std::uint8_t slow_path_percent_ = 0;
   Scheduler scheduler_{*this};
+  // Created on first use.
+  std::shared_ptr<NodeMemory> memory_;
   Pacer pacer_;
   IntrusiveList<DelayGauge> delay_gauges_;
   AgreedClock agreed_clock_;

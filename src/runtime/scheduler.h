@@ -23,6 +23,8 @@ struct TaskContext {
   WorkClass work_class = WorkClass::point;
   // A request of class point becomes bulk work once its cpu_time exceeds the quantum.
   bool is_request = false;
+  // For a request whose caller can stop reading replies. See NodeMemory.
+  std::uint16_t caller_id = 0;
   // For a request from another node: its identifier among those of the rpc::Server.
   std::uint32_t request_id = 0;
   // When the request's caller stops waiting. The scheduler does not enforce it.

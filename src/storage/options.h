@@ -42,8 +42,6 @@ struct Options {
   // These two are those of ValueFileOptions.
   std::uint32_t min_value_to_delta_ratio = 16;
   std::uint32_t max_value_file_bytes = 64 * mebibyte;
-  // The LoadBudget is a sixteenth of cache_bytes, and at least this: two of the largest documents.
-  std::uint64_t min_load_budget_bytes = 32 * mebibyte;
   // Entries per copy-on-write page of a memtable, from 2 to 64.
   std::uint32_t memtable_page_entries = 64;
   // Above 1, a standby batch caches only a key that is written twice in one memtable, and one in

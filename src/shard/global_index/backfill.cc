@@ -41,8 +41,9 @@ Task<Result<std::shared_ptr<KeyBatch>>> read_keys(StoreContext& context, Documen
                                                   std::vector<const GlobalIndex*> indexes,
                                                   bool is_checked) {
   auto batch = std::make_shared<KeyBatch>(cursor.get_schema(), std::move(indexes), is_checked);
+  ScanMemory memory(context.runtime, ScanMemory::Purpose::write);
   CO_RETURN_IF_ERROR(co_await cursor.read_batch(
-      context, std::bind_front(&KeyBatch::add_document, batch.get()), batch));
+      context, memory, std::bind_front(&KeyBatch::add_document, batch.get()), batch));
   co_return batch;
 }
 

@@ -171,7 +171,7 @@ void DocumentCursor::set_position(std::string position) {
   (is_ascending() ? remaining_.min : remaining_.max) = std::move(position);
 }
 
-Task<Status> DocumentCursor::read_batch(StoreContext& context, Visitor visitor,
+Task<Status> DocumentCursor::read_batch(StoreContext& context, ScanMemory& memory, Visitor visitor,
                                         std::shared_ptr<void> visitor_state,
                                         std::optional<storage::Snapshot> snapshot) {
   Runtime& runtime = context.runtime;
@@ -207,7 +207,9 @@ Task<Status> DocumentCursor::read_batch(StoreContext& context, Visitor visitor,
   }
   batch.mode = is_streaming_ ? storage::ReadMode::streaming : storage::ReadMode::blocking;
   if (!status.ok() && status.error().code == ErrorCode::unavailable) {
-    status = co_await read_in_background(context, ThreadPool::read, batch);
+    batch.max_bytes = batch.byte_count + ScanMemory::short_batch_bytes;
+    status = co_await read_in_background(context, memory, ThreadPool::read, batch);
+    batch.max_bytes = SIZE_MAX;
   }
   if (batch.has_slow_document) status = {};
   batch.has_slow_document |= avoids_loop_thread_ && !is_streaming_;
@@ -216,7 +218,7 @@ Task<Status> DocumentCursor::read_batch(StoreContext& context, Visitor visitor,
     // In its own pool, so that long scans never delay the cache misses of point reads.
     batch.max_entries = options.scan_batch_entries * batch_scale_;
     batch.is_last_read = true;
-    status = co_await read_in_background(context, ThreadPool::scan, batch);
+    status = co_await read_in_background(context, memory, ThreadPool::scan, batch);
   }
   context.store.resize_value_cache();
   if (!status.ok()) context.store.report_read_error(batch.snapshot, status.error());
@@ -238,12 +240,13 @@ bool DocumentCursor::can_copy_more(const Batch& batch, const Options& options) c
 }
 
 // The job owns the cursor and the batch while it runs.
-Task<Status> DocumentCursor::read_in_background(StoreContext& context, ThreadPool pool,
-                                                Batch& batch) {
-  storage::LoadBudget::Permit permit;
-  if (needs_documents_ && context.store.has_large_values()) {
-    const storage::KeyRange range = get_document_range();
-    permit = co_await context.store.admit_scan(range);
+Task<Status> DocumentCursor::read_in_background(StoreContext& context, ScanMemory& memory,
+                                                ThreadPool pool, Batch& batch) {
+  std::optional<storage::KeyRange> range;
+  if (needs_documents_ && context.store.has_large_values()) range = get_document_range();
+  if (!co_await memory.admit_read(context.store, range, batch.is_last_read)) {
+    batch.is_ended = true;
+    co_return Status();
   }
   const auto state =
       std::make_shared<std::pair<DocumentCursor, Batch>>(std::move(*this), std::move(batch));
@@ -269,7 +272,8 @@ bool DocumentCursor::Batch::count_entry(bool is_fast) {
   ++entry_count;
   const bool is_check_due = (mode == storage::ReadMode::memory_only && !is_fast) ||
                             has_slow_document || entry_count % entries_per_check == 0;
-  if (is_check_due && runtime->get_monotonic_time() >= end_time) max_entries = entry_count;
+  if (byte_count >= max_bytes || (is_check_due && runtime->get_monotonic_time() >= end_time))
+    max_entries = entry_count;
   return entry_count < max_entries;
 }
 

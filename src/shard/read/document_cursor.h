@@ -11,6 +11,7 @@
 #include "shard/index/merged_entries.h"
 #include "shard/ownership/catalog.h"
 #include "shard/read/moved_documents.h"
+#include "shard/read/scan_memory.h"
 #include "shard/state/contexts.h"
 
 namespace waybill::shard {
@@ -118,8 +119,9 @@ class DocumentCursor {
   // data is read without suspending. A large one makes a request bulk work, and maintenance
   // pays the I/O budget. `visitor_state` owns all
   // that `visitor` uses, because a background job can outlive the caller. A `snapshot` replaces the
-  // applied state.
-  Task<Status> read_batch(StoreContext& context, Visitor visitor,
+  // applied state. `memory` is charged for the most that the visitor may keep, and a batch that it
+  // refuses ends early.
+  Task<Status> read_batch(StoreContext& context, ScanMemory& memory, Visitor visitor,
                           std::shared_ptr<void> visitor_state,
                           std::optional<storage::Snapshot> snapshot = {});
   // True if the last batch failed because the visitor evaluated expressions for longer than a
@@ -158,6 +160,8 @@ class DocumentCursor {
     std::size_t entry_count = 0;
     // Of the examined documents.
     std::size_t byte_count = 0;
+    // A read ends at this byte_count.
+    std::size_t max_bytes = SIZE_MAX;
     // Unknown until the index's markers have been read.
     std::optional<bool> is_multikey;
     // What ScanPlan::branches leave of the cursor's intervals; unknown until they have been read.
@@ -188,7 +192,8 @@ class DocumentCursor {
   std::string get_index_names() const;
   bool is_prefix_lookup() const;
   bool can_copy_more(const Batch& batch, const Options& options) const;
-  Task<Status> read_in_background(StoreContext& context, ThreadPool pool, Batch& batch);
+  Task<Status> read_in_background(StoreContext& context, ScanMemory& memory, ThreadPool pool,
+                                  Batch& batch);
   Status read_single_document(StoreContext& context, Batch& batch);
   Status read_entries(Batch& batch);
   Status visit_unvisited_documents(Batch& batch);

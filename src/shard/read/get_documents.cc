@@ -20,16 +20,31 @@ using document::DocumentView;
 using Documents = absl::InlinedVector<storage::Value, 4>;
 using Reply = rpc::SharedReply<messages::GetReply>;
 
-// Returns false if a key is not cached.
-bool read_cached(storage::Store& store, const Schema& schema, const KeyAccess& access,
-                 Documents& documents) {
+// A request may hold documents of this size without a charge.
+constexpr std::size_t max_uncharged_bytes = 32 * kibibyte;
+
+std::size_t get_max_reply_bytes(const messages::GetRequest& request) {
+  return request.max_bytes() != 0 ? request.max_bytes() : document::max_document_bytes;
+}
+
+// Returns the size of `documents`, or nullopt if a key is not cached. Shortens `access` to the keys
+// whose documents reach `max_bytes`.
+std::optional<std::size_t> read_cached(storage::Store& store, const Schema& schema,
+                                       KeyAccess& access, std::size_t max_bytes,
+                                       Documents& documents) {
   documents.clear();
+  std::size_t byte_count = 0;
   for (const std::string_view key : access.keys) {
     std::optional<storage::Value> document = store.get_cached(schema.make_lookup_key(key));
-    if (!document) return false;
+    if (!document) return std::nullopt;
+    if (*document) byte_count += (*document)->size();
     documents.push_back(*std::move(document));
+    if (byte_count >= max_bytes) {
+      access.keys.resize(documents.size());
+      break;
+    }
   }
-  return true;
+  return byte_count;
 }
 
 // Shortens `access` to the keys that may be loaded at once, of which the first `cached_count` are
@@ -99,24 +114,24 @@ Task<Status> select_in_background(ReadContext& context,
                                   query::QueryContext query_context, Documents& documents) {
   Runtime& runtime = context.runtime;
   set_work_class(runtime, WorkClass::bulk);
-  const bool builds_results = !request->projection().empty();
-  storage::LoadBudget::Permit permit;
-  if (builds_results) permit = co_await context.result_budget.acquire(result_permit_bytes);
+  // The answers are sent, or freed, before the next suspension.
+  MemoryCharge charge;
+  if (!request->projection().empty()) {
+    charge = co_await get_memory_budget(runtime, MemoryUse::built_results)
+                 .acquire(work_sizes::batch_bytes);
+  }
   auto select = [&runtime, request, query_context, input = std::move(documents),
                  duration = context.options.scan_batch_duration] {
     const MonotonicTime end_time = runtime.get_deadline_after(duration);
     std::size_t reply_bytes = 0;
     return compute_answers(*request, query_context, input, [&](std::size_t answer_bytes) {
       reply_bytes += answer_bytes;
-      return reply_bytes >= document::max_document_bytes ||
+      return reply_bytes >= get_max_reply_bytes(*request) ||
              runtime.get_monotonic_time() >= end_time;
     });
   };
   CO_ASSIGN_OR_RETURN(documents,
                       co_await run_in_background(runtime, ThreadPool::compute, std::move(select)));
-  for (storage::Value& answer : documents) {
-    if (answer && builds_results) answer = context.track_result(std::move(answer));
-  }
   co_return Status();
 }
 
@@ -165,7 +180,7 @@ void add_answers(ReadContext& context, Documents& documents, Reply& reply) {
     rpc::SharedField& answer = reply.add_field(messages::GetReply::kDocumentsFieldNumber);
     if (!document) continue;
     reply_bytes += document->size();
-    answer.parts.push_back(context.store.track_value(std::move(document)));
+    answer.parts.push_back(std::move(document));
   }
   if (reply_bytes > context.options.slice_bytes) set_work_class(context.runtime, WorkClass::bulk);
 }
@@ -210,6 +225,7 @@ rpc::CallTask get_documents(GetCall& call, ReadContext& context) {
     CO_RETURN_IF_ERROR(co_await authority.wait_for_pending_entries());
   Documents documents;
   storage::Store::Pin pin;
+  MemoryCharge charge;
   bool is_refusable = call.admission.is_refusable;
   while (true) {
     CO_ASSIGN_OR_RETURN(const Collection* collection,
@@ -217,11 +233,30 @@ rpc::CallTask get_documents(GetCall& call, ReadContext& context) {
     if (request.returns_options())
       call.get_reply().message.set_options(collection->record.metadata().options());
     const Schema& schema = *collection->schema;
-    if (read_cached(context.store, schema, access, documents)) break;
+    // A filter or a projection may leave little of the documents.
+    const std::size_t max_bytes = request.filter().empty() && request.projection().empty()
+                                      ? get_max_reply_bytes(request)
+                                      : document::max_document_bytes;
+    if (const auto byte_count = read_cached(context.store, schema, access, max_bytes, documents)) {
+      if (*byte_count <= max_uncharged_bytes) break;
+      // The cache may evict them while the request or its reply holds them.
+      MemoryBudget& budget = get_memory_budget(context.runtime, MemoryUse::read_documents);
+      if (std::optional<MemoryCharge> granted = budget.try_acquire(*byte_count)) {
+        charge = *std::move(granted);
+        break;
+      }
+      if (pin.is_charged()) break;
+      documents.clear();
+      pin = {};
+      charge = co_await budget.acquire(*byte_count);
+      continue;
+    }
     if (std::exchange(is_refusable, false) && !context.store.admit_miss())
       co_return context.server.shed_request();
     authority.start_confirmation();
-    CO_ASSIGN_OR_RETURN(pin, co_await load_documents(context, schema, access, documents.size()));
+    // They are charged only once all are present.
+    const std::size_t cached_count = std::exchange(documents, {}).size();
+    CO_ASSIGN_OR_RETURN(pin, co_await load_documents(context, schema, access, cached_count));
   }
   for (const std::string_view key : access.keys) {
     context.statistics.record_operation(IncarnationId{header.incarnation()}, key);

@@ -236,11 +236,10 @@ bool try_select_plan(StoreContext& context, DocumentCursor& cursor) {
 }
 
 Task<> select_plan_in_background(StoreContext& context, DocumentCursor& cursor) {
-  storage::LoadBudget::Permit permit;
-  if (context.store.has_large_values()) {
-    const storage::KeyRange range = cursor.get_document_range();
-    permit = co_await context.store.admit_scan(range);
-  }
+  MemoryCharge charge;
+  if (const std::uint64_t byte_count = context.store.expect_scan(cursor.get_document_range()))
+    charge =
+        co_await get_memory_budget(context.runtime, MemoryUse::large_values).acquire(byte_count);
   const auto owned_cursor = std::make_shared<DocumentCursor>(std::move(cursor));
   auto select = [owned_cursor, input = make_trial_input(context, storage::ReadMode::blocking),
                  duration = max_duration_factor * context.options.scan_batch_duration]() mutable {

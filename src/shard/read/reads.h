@@ -2,13 +2,11 @@
 
 // The handlers of read requests. Their contracts are in messages/shard.proto.
 
-#include "base/work_sizes.h"
 #include "messages/shard.pb.h"
 #include "rpc/server.h"
 #include "rpc/shared_reply.h"
 #include "shard/read/scan_snapshots.h"
 #include "shard/state/contexts.h"
-#include "storage/store/load_budget.h"
 
 namespace waybill::shard {
 
@@ -17,8 +15,6 @@ class Overlay;
 class OwnershipCheck;
 class RequestGate;
 class Statistics;
-
-inline constexpr std::uint64_t result_permit_bytes = work_sizes::batch_bytes;
 
 // Reads see only the applied state.
 struct ReadContext : StoreContext {
@@ -30,15 +26,7 @@ struct ReadContext : StoreContext {
   rpc::Server& server;
   // Only for has_pending_write.
   Overlay& overlay;
-  // Bounds the results that background evaluations build, until they are sent. An evaluation holds
-  // a permit of result_permit_bytes, and track_result counts what it built.
-  storage::LoadBudget result_budget{runtime, 16 * result_permit_bytes};
   ScanSnapshots scan_snapshots{runtime, store};
-
-  storage::Value track_result(storage::Value result) {
-    if (result->size() <= options.slice_bytes) return result;
-    return result_budget.track_value(std::move(result));
-  }
 
   // True if an entry that is not applied yet may change a document of `access`.
   bool has_pending_write(const messages::RequestHeader& header, const KeyAccess& access);

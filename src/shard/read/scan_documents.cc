@@ -53,6 +53,13 @@ struct Scan {
            has_unwind_stage(DocumentView(request.stages()));
   }
 
+  // True if the batch will probably continue on the scan pool.
+  bool is_batch_long(const Options& options) const {
+    return is_slow ||
+           (request.has_position() && (request.max_documents() == 0 ||
+                                       request.max_documents() > options.inline_scan_entries));
+  }
+
   bool is_planned_for(const Collection& collection) const {
     return cursor && cursor->get_schema() == collection.schema &&
            (snapshot_intervals || shard_version == collection.record.shard_version());
@@ -121,6 +128,12 @@ struct Scan {
       cursor->expect_fast_visits();
     if (is_slow || has_unwind_stage(DocumentView(request.stages()))) cursor->avoid_loop_thread();
     return {};
+  }
+
+  void discard_batch() {
+    output.reset();
+    cursor.reset();
+    first_key.clear();
   }
 
   // Does the next step towards `output`, other than the selection of a plan.
@@ -307,7 +320,7 @@ std::optional<storage::Snapshot> select_snapshot(ReadContext& context, Scan& sca
 }
 
 // Reads `snapshot`, or else the state that is applied when the task starts.
-Task<Status> read_batch(ReadContext& context, const std::shared_ptr<Scan>& scan,
+Task<Status> read_batch(ReadContext& context, const std::shared_ptr<Scan>& scan, ScanMemory& memory,
                         std::optional<storage::Snapshot> snapshot) {
   DocumentCursor& cursor = *scan->cursor;
   if (snapshot) {
@@ -326,7 +339,7 @@ Task<Status> read_batch(ReadContext& context, const std::shared_ptr<Scan>& scan,
   const auto visit = [state = scan.get()](std::string_view key, std::string_view document) {
     return state->add_match(key, document);
   };
-  co_return co_await cursor.read_batch(context, visit, scan, std::move(snapshot));
+  co_return co_await cursor.read_batch(context, memory, visit, scan, std::move(snapshot));
 }
 
 void keep_snapshot(ReadContext& context, const Scan& scan, storage::Snapshot snapshot,
@@ -334,15 +347,6 @@ void keep_snapshot(ReadContext& context, const Scan& scan, storage::Snapshot sna
   reply.set_snapshot_id(context.scan_snapshots.add_entry(
       {std::move(snapshot), scan.cursor->get_intervals(), scan.key_version}));
   reply.set_snapshot_member(context.server.get_identity().member_name);
-}
-
-void track_results(ReadContext& context, bool has_result_permit, ScanOutput::Reply& reply) {
-  for (rpc::SharedField& field : reply.fields) {
-    for (storage::Value& part : field.parts) {
-      if (has_result_permit) part = context.track_result(std::move(part));
-      if (context.store.has_large_values()) part = context.store.track_value(std::move(part));
-    }
-  }
 }
 
 }  // namespace
@@ -382,26 +386,35 @@ Task<Result<ScanOutput::Reply>> scan_documents(ReadContext& context,
   }
   HybridTime operation_time{};
   std::optional<storage::Snapshot> snapshot;
-  storage::LoadBudget::Permit result_permit;
+  ScanMemory memory(runtime, ScanMemory::Purpose::read);
   TaskGroup extension_task(runtime);
+  bool extends_deadline = false;
   Status status;
   while (true) {
     status = co_await admit_scan(context, scan, access, deadline);
     if (!status.ok()) break;
-    if (!result_permit && scan->may_build_large_results()) {
+    if (scan->may_build_large_results() && !std::exchange(extends_deadline, true))
       extension_task.spawn_subrequest(extend_deadline_during_evaluation(context, scan));
-      result_permit = co_await context.result_budget.acquire(result_permit_bytes);
+    if (!memory.try_begin_batch(scan->is_batch_long(context.options))) {
+      co_await memory.wait_for_charge();
       continue;
     }
     // The batch's snapshot is the state that admit_scan checked: nothing has suspended since.
     snapshot = select_snapshot(context, *scan);
     operation_time =
         reads_current_state ? context.replica.get_applied_time() : snapshot->get_position().time;
-    status = co_await read_batch(context, scan, snapshot);
+    status = co_await read_batch(context, scan, memory, snapshot);
+    if (status.ok() && memory.is_refused()) {
+      scan->discard_batch();
+      snapshot.reset();
+      co_await memory.wait_for_charge();
+      continue;
+    }
     if (status.ok() || !scan->cursor->was_visit_interrupted()) break;
     scan->is_slow = true;
     scan->cursor.reset();
   }
+  memory.retain_bytes(scan->output ? scan->output->get_memory_bytes() : 0);
   // An error for the client may result from outdated documents or indexes, so it is confirmed too.
   if (!status.ok() && is_internal_code(status.error().code)) co_return std::move(status).error();
   if (!status.ok() || !scan->needs_snapshot()) snapshot.reset();
@@ -422,7 +435,6 @@ Task<Result<ScanOutput::Reply>> scan_documents(ReadContext& context,
   if (!reply.ok()) co_return reply;
   reply->message.set_operation_time(to_underlying(operation_time));
   if (snapshot) keep_snapshot(context, *scan, *std::move(snapshot), reply->message);
-  track_results(context, static_cast<bool>(result_permit), *reply);
   co_return reply;
 }
 

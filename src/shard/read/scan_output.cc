@@ -37,7 +37,7 @@ Result<ScanOutput> ScanOutput::compile(const messages::ScanRequest& request,
                                        bool is_sorted) {
   ScanOutput output;
   output.is_sorted_ = is_sorted;
-  output.max_bytes_ = max_bytes;
+  output.max_bytes_ = lower_limit(max_bytes, request.max_bytes());
   output.is_packed_ = is_sorted && request.packs_documents();
   if (!request.stages().empty()) {
     ASSIGN_OR_RETURN(output.pipeline_,
@@ -51,7 +51,6 @@ Result<ScanOutput> ScanOutput::compile(const messages::ScanRequest& request,
                    query::Sort::compile(DocumentView(request.sort()), context.collation));
   output.projection_error_field_ = request.projection_error_field();
   output.has_projection_ = !request.projection().empty();
-  output.max_bytes_ = lower_limit(output.max_bytes_, request.max_bytes());
   output.max_documents_ = lower_limit(std::numeric_limits<std::size_t>::max(), request.limit());
   if (is_sorted)
     output.max_documents_ = lower_limit(output.max_documents_, request.max_documents());
@@ -102,9 +101,17 @@ Result<bool> ScanOutput::push_to_pipeline(std::string_view key, std::string_view
     RETURN_IF_ERROR(finisher_->begin_document(pattern_->get_shard_key(key), *pipeline_, results));
   RETURN_IF_ERROR(pipeline_->push(DocumentView(document), results));
   add_results(std::move(results));
-  const std::size_t held_bytes =
-      pipeline_->get_memory_bytes() + (finisher_ ? finisher_->get_memory_bytes() : 0);
-  return byte_count_ + held_bytes < max_bytes_ && !pipeline_->is_saturated();
+  return get_memory_bytes() < max_bytes_ && !pipeline_->is_saturated();
+}
+
+std::size_t ScanOutput::get_memory_bytes() const {
+  // A string, its allocation, and its node or its pointer in the reply.
+  constexpr std::size_t string_overhead_bytes = 64;
+  const std::size_t string_count =
+      2 * unsorted_rows_.size() + reply_.documents_size() + reply_.sort_keys_size();
+  return byte_count_ + packed_documents_.size() + string_count * string_overhead_bytes +
+         (pipeline_ ? pipeline_->get_memory_bytes() : 0) +
+         (finisher_ ? finisher_->get_memory_bytes() : 0);
 }
 
 void ScanOutput::add_results(std::vector<std::string> results) {
@@ -147,8 +154,8 @@ Result<ScanOutput::Reply> ScanOutput::take_reply() {
     add_results(std::move(results));
   }
   reply_.set_is_sorted(is_sorted_);
-  // The result budget tracks shared fields until they are sent. They follow the message's
-  // documents, and a batch usually ends with its large ones.
+  // Shared fields are sent without a copy. They follow the message's documents, and a batch usually
+  // ends with its large ones.
   auto& documents = *reply_.mutable_documents();
   int first_large_index = documents.size();
   while (first_large_index > 0 && documents[first_large_index - 1].size() > work_sizes::slice_bytes)

@@ -41,6 +41,7 @@ class ScanOutput {
   bool copies_documents() const { return is_packed_ && !pipeline_ && !has_projection_; }
   // Returns false once the batch is full.
   Result<bool> add_match(std::string_view key, std::string_view document);
+  std::size_t get_memory_bytes() const;
   // Ends the batch.
   Result<Reply> take_reply();
 

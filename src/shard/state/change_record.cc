@@ -1,5 +1,6 @@
 #include "shard/state/change_record.h"
 
+#include "base/work_sizes.h"
 #include "document/builder.h"
 #include "runtime/executor.h"
 #include "shard/state/fragment_log.h"
@@ -202,14 +203,10 @@ Task<Result<Fragment>> read_fragment(replication::Replica& replica, MutationView
   co_return Fragment{entries.front(), put->value};
 }
 
-// The fragments hold one large write. Its ordinal is `ordinal` + 1, whether or not it is a
-// client's.
-messages::ChangesReply decode_fragments(RecordDecoder decode,
-                                        const std::vector<Fragment>& fragments,
+// `payload` holds one large write. Its ordinal is `ordinal` + 1, whether or not it is a client's.
+messages::ChangesReply decode_fragments(RecordDecoder decode, std::string payload,
                                         const messages::ChangesRequest& request,
                                         std::uint32_t ordinal) {
-  std::string payload;
-  for (const Fragment& fragment : fragments) payload.append(fragment.bytes);
   messages::ChangesReply reply;
   decode(view_payload(payload).value(), request, ordinal, reply);
   return reply;
@@ -232,15 +229,28 @@ Task<Status> decode_payload_records(RecordDecoder decode, const messages::Change
     co_return Status();
   }
 
-  std::vector<Fragment> fragments;
-  for (; next != mutations.end() && is_consumption(*next); ++next) {
-    CO_ASSIGN_OR_RETURN(fragments.emplace_back(), co_await read_fragment(source.replica, *next));
+  const auto end = std::find_if_not(next, mutations.end(), is_consumption);
+  const std::size_t max_bytes = (end - next) * work_sizes::slice_bytes;
+  // The payload and its changes. The changes of earlier large writes stay charged.
+  const std::size_t earlier_bytes = source.fragment_charge.get_byte_count();
+  if (earlier_bytes == 0) {
+    source.fragment_charge =
+        co_await get_memory_budget(source.runtime, MemoryUse::large_values).acquire(2 * max_bytes);
   }
-  messages::ChangesReply large =
-      co_await run_in_background(source.runtime, ThreadPool::compute,
-                                 [decode, fragments = std::move(fragments), request, ordinal] {
-                                   return decode_fragments(decode, fragments, request, ordinal);
-                                 });
+  source.fragment_charge.resize(earlier_bytes + 2 * max_bytes);
+  std::string joined;
+  for (const auto first = next; next != end; ++next) {
+    CO_ASSIGN_OR_RETURN(const Fragment fragment, co_await read_fragment(source.replica, *next));
+    if (next == first) joined.reserve((end - first) * fragment.bytes.size());
+    joined.append(fragment.bytes);
+    co_await yield_if_needed(source.runtime, count_work_units(fragment.bytes.size()));
+  }
+  messages::ChangesReply large = co_await run_in_background(
+      source.runtime, ThreadPool::compute,
+      [decode, joined = std::move(joined), request, ordinal]() mutable {
+        return decode_fragments(decode, std::move(joined), request, ordinal);
+      });
+  source.fragment_charge.resize(earlier_bytes + (large.changes().empty() ? 0 : max_bytes));
   for (Change& change : *large.mutable_changes()) *reply.add_changes() = std::move(change);
   decode({next, mutations.end()}, request, ++ordinal, reply);
   co_return Status();

@@ -251,7 +251,9 @@ void StateMachine::prefetch_entries(std::span<const replication::EntryPointer> e
   store.run_prefetches();
   for (const std::string_view key : patched_keys) {
     if (prefetches_.get_task_count() >= max_prefetch_count) return;
-    if (!store.get_cached(key)) prefetches_.spawn_inline(load_into_cache(store, std::string(key)));
+    // Replication waits for no memory, so it loads large values one at a time.
+    if (!store.get_cached(key) && !store.is_large(key))
+      prefetches_.spawn_inline(load_into_cache(store, std::string(key)));
   }
 }
 

@@ -69,9 +69,10 @@ Task<Result<ChangesReply>> LateCommits::read_changes(messages::ChangesRequest re
       request.set_after_time(gap_end_time);
     }
   }
-  const ChangeSource source{context_.runtime, context_.replica, request, &tail, this};
-  CO_ASSIGN_OR_RETURN(ChangesReply reply, co_await messages::read_changes(
-                                              source, decode_timely_changes, std::move(has_gap)));
+  ChangeSource source{context_.runtime, context_.replica, request, &tail, this};
+  CO_ASSIGN_OR_RETURN(ChangesReply reply,
+                      co_await messages::read_changes(std::move(source), decode_timely_changes,
+                                                      std::move(has_gap)));
   reply.set_gap_end_time(std::max(reply.gap_end_time(), gap_end_time));
   co_return reply;
 }

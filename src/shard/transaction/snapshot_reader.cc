@@ -75,7 +75,7 @@ Task<Result<const Collection*>> SnapshotReader::admit_access(KeyAccess access) {
 Task<Result<storage::Value>> SnapshotReader::read_document(std::string_view key, bool is_write) {
   KeyAccess access{.is_write = is_write};
   access.keys.push_back(key);
-  storage::Store::Pin pin;
+  pin_ = {};
   while (true) {
     CO_ASSIGN_OR_RETURN(const Collection* collection, co_await admit_access(access));
     std::vector<std::string> storage_keys(1, collection->schema->make_document_key(key));
@@ -87,7 +87,7 @@ Task<Result<storage::Value>> SnapshotReader::read_document(std::string_view key,
     }
     if (!document) document = context_.store.get_cached(storage_keys.front());
     if (document) co_return *std::move(document);
-    CO_ASSIGN_OR_RETURN(pin, co_await context_.store.pin_keys(std::move(storage_keys)));
+    CO_ASSIGN_OR_RETURN(pin_, co_await context_.store.pin_keys(std::move(storage_keys)));
   }
 }
 

@@ -28,7 +28,7 @@ class SnapshotReader {
   // snapshot's time has been applied. The result holds until the caller's next suspension.
   Task<Result<const Collection*>> admit_access(KeyAccess access);
 
-  // Returns null for an absent document.
+  // Returns null for an absent document. A loaded one stays charged until the next call.
   Task<Result<storage::Value>> read_document(std::string_view key, bool is_write = false);
   // Returns the state of the keys that `access` covers.
   // `own_changes` are those of the transaction's write set, if it has any.
@@ -45,6 +45,7 @@ class SnapshotReader {
   MonotonicTime deadline_;
   replication::Term term_{};
   TransactionPointer transaction_;
+  storage::Store::Pin pin_;
 };
 
 }  // namespace waybill::shard

@@ -1,5 +1,6 @@
 #include <absl/cleanup/cleanup.h>
 
+#include "shard/read/scan_memory.h"
 #include "shard/transaction/snapshot_reader.h"
 #include "shard/transaction/statements.h"
 
@@ -62,14 +63,18 @@ Task<Result<rpc::SharedReply<messages::GetReply>>> get_snapshot_documents(
   if (read->keys().empty()) CO_RETURN_IF_ERROR(co_await reader.admit_access(KeyAccess()));
   std::vector<storage::Value> documents;
   std::size_t byte_count = 0;
+  ScanMemory memory(context.runtime, ScanMemory::Purpose::read);
+  if (read->keys_size() > 1 && !memory.try_begin_batch(/*is_long=*/false))
+    co_await memory.wait_for_charge();
   for (const std::string& key : read->keys()) {
     CO_ASSIGN_OR_RETURN(storage::Value document, co_await reader.read_document(key));
     byte_count += get_document_bytes(documents.emplace_back(std::move(document)));
     if (documents.size() == context.options.slice_documents ||
-        byte_count >= work_sizes::batch_bytes)
+        byte_count >= ScanMemory::short_batch_bytes)
       break;
     co_await yield_if_needed(context.runtime);
   }
+  memory.retain_bytes(byte_count);
   CO_ASSIGN_OR_RETURN(rpc::SharedReply<messages::GetReply> reply,
                       co_await make_get_reply(context.read_context, read, documents));
   reply.message.set_operation_time(to_underlying(reader.get_time()));

@@ -152,6 +152,8 @@ class StatementWriter {
   query::QueryContext query_context_;
   SnapshotReader reader_;
   std::shared_ptr<CompiledStatement> compiled_;
+  // Of the last statement, whose result may be a large document.
+  MemoryCharge effect_charge_;
 };
 
 Task<Result<messages::TransactionWriteReply>> StatementWriter::execute() {
@@ -219,6 +221,7 @@ WriteInput StatementWriter::make_input(int index) {
 }
 
 Task<Result<StatementResult>> StatementWriter::execute_statement(int index) {
+  effect_charge_ = {};
   WriteInput input = make_input(index);
   if (input.statement && !input.key.empty()) {
     CO_ASSIGN_OR_RETURN(input.document, co_await reader_.read_document(input.key, true));
@@ -235,8 +238,15 @@ Task<Result<StatementResult>> StatementWriter::execute_statement(int index) {
   auto plan = [input = std::move(input), limits = PlanLimits(context_.options)] {
     return plan_write(input, limits);
   };
-  CO_ASSIGN_OR_RETURN(PlannedWrite write,
-                      co_await run_evaluation(context_, byte_count, std::move(plan)));
+  std::optional<Result<PlannedWrite>> planned = try_evaluate_on_loop(context_, byte_count, plan);
+  if (!planned) {
+    CO_ASSIGN_OR_RETURN(
+        effect_charge_,
+        co_await acquire_effect_charge(context_.runtime, 2 * byte_count, reader_.get_deadline()));
+    planned = co_await run_in_background(context_.runtime, ThreadPool::compute, std::move(plan));
+  }
+  CO_ASSIGN_OR_RETURN(PlannedWrite write, *std::move(planned));
+  if (effect_charge_) effect_charge_.resize(write.effect.get_memory_bytes());
   if (write.is_change()) CO_RETURN_IF_ERROR(co_await apply_write(write, index));
   co_return std::move(write.effect.result);
 }

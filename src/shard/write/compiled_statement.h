@@ -18,6 +18,11 @@ namespace waybill::shard {
 class CompiledStatement {
  public:
   struct Effect {
+    // With the log's copy of the new document.
+    std::size_t get_memory_bytes() const {
+      return result.document().size() + (new_document ? 2 * new_document->size() : 0);
+    }
+
     messages::StatementResult result;
     // The same pointer as the evaluated document if that is unchanged.
     storage::Value new_document;

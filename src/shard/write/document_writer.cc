@@ -233,23 +233,8 @@ class DeferredWrite final : public WriteBatch::Preparation {
     WAYBILL_PROBE(runtime, "shard_write_prepared_in_background");
     if (get_work_class(runtime) == WorkClass::point) set_work_class(runtime, WorkClass::bulk);
     CO_RETURN_IF_ERROR(co_await acquire_size_lock(deadline));
-    const CompiledStatement* statement = attempt_->input.statement.get();
-    const bool needs_permit = statement != nullptr && statement->returns_document();
-    if (needs_permit && !result_permit_) {
-      result_permit_ = state_.result_budget.try_acquire(work_sizes::batch_bytes);
-    }
-    if (needs_permit && !result_permit_) {
-      // A router that reads no replies exhausts the budget, which must not stop other writes.
-      size_lock_.reset();
-      result_permit_ = co_await run_with_deadline(
-          runtime, state_.result_budget.acquire(work_sizes::batch_bytes), deadline);
-      if (!result_permit_) {
-        co_return make_error(ErrorCode::overloaded,
-                             "a write waited for earlier large results until its deadline");
-      }
-      // It has passed the lock's queue, in which its permit would delay smaller writes.
-      CO_RETURN_IF_ERROR(co_await acquire_size_lock(deadline, /*has_priority=*/true));
-    }
+    // Without a statement, the new document is in the request, which is charged.
+    if (attempt_->input.statement) CO_RETURN_IF_ERROR(co_await charge_effect(deadline));
     Result<PreparedWrite> write = co_await run_in_background(
         runtime, ThreadPool::compute,
         [input = attempt_->input, key = key_, limits = PlanLimits(context_.options)]() mutable {
@@ -261,9 +246,23 @@ class DeferredWrite final : public WriteBatch::Preparation {
       co_return Status();
     }
     attempt_->write = *std::move(write);
-    if (attempt_->write.effect.result.document().size() <= context_.options.slice_bytes)
-      result_permit_.reset();
+    if (effect_charge_) effect_charge_.resize(attempt_->write.effect.get_memory_bytes());
     co_return co_await complete_attempt(*attempt_);
+  }
+
+  Task<Status> charge_effect(MonotonicTime deadline) {
+    MemoryBudget& budget = get_memory_budget(context_.runtime, MemoryUse::write_effects);
+    std::optional<MemoryCharge> charge = budget.try_acquire(work_sizes::batch_bytes);
+    if (charge) {
+      effect_charge_ = *std::move(charge);
+      co_return Status();
+    }
+    // The request of a router that reads no replies waits long, which must not stop other writes.
+    size_lock_.reset();
+    CO_ASSIGN_OR_RETURN(effect_charge_,
+                        co_await acquire_effect_charge(context_.runtime, 0, deadline));
+    // It has passed the lock's queue, in which its charge would delay smaller writes.
+    co_return co_await acquire_size_lock(deadline, /*has_priority=*/true);
   }
 
   struct Attempt {
@@ -336,7 +335,7 @@ class DeferredWrite final : public WriteBatch::Preparation {
   std::string key_;
   std::optional<KeyLocks::Ticket> document_lock_;
   std::optional<KeyLocks::Ticket> size_lock_;
-  std::optional<storage::LoadBudget::Permit> result_permit_;
+  MemoryCharge effect_charge_;
   HybridTime priority_time_{};
   std::optional<Attempt> attempt_;
 };
@@ -399,6 +398,16 @@ Result<StatementResult> stage_write(DocumentWriter::State& state, WriteBatch& wr
 }
 
 }  // namespace
+
+Task<Result<MemoryCharge>> acquire_effect_charge(Runtime& runtime, std::size_t input_bytes,
+                                                 MonotonicTime deadline) {
+  MemoryBudget& budget = get_memory_budget(runtime, MemoryUse::write_effects);
+  std::optional<MemoryCharge> charge = co_await run_with_deadline(
+      runtime, make_task(budget.acquire(std::max(input_bytes, work_sizes::batch_bytes))), deadline);
+  if (charge) co_return *std::move(charge);
+  co_return make_error(ErrorCode::overloaded,
+                       "a write waited for the memory of earlier large writes until its deadline");
+}
 
 Task<Status> compile_statement(LogContext& context, std::shared_ptr<CompiledStatement> statement) {
   if (statement->get_byte_count() < context.options.large_document_bytes) {

@@ -9,14 +9,12 @@
 #include <memory>
 #include <string_view>
 
-#include "base/work_sizes.h"
 #include "shard/ownership/catalog.h"
 #include "shard/state/fragment_log.h"
 #include "shard/state/key_locks.h"
 #include "shard/write/bulk_load.h"
 #include "shard/write/change_plan.h"
 #include "shard/write/compiled_statement.h"
-#include "storage/store/load_budget.h"
 
 namespace waybill::shard {
 
@@ -28,6 +26,10 @@ Task<Status> compile_statement(LogContext& context, std::shared_ptr<CompiledStat
 // Resets `statement`, which may be null, and destroys a large one in the background.
 void release_statement(LogContext& context, std::shared_ptr<CompiledStatement>& statement);
 
+// Returns the charge under which a write of `input_bytes` is evaluated in the background.
+Task<Result<MemoryCharge>> acquire_effect_charge(Runtime& runtime, std::size_t input_bytes,
+                                                 MonotonicTime deadline);
+
 class DocumentWriter {
  public:
   // What the writes in progress share.
@@ -36,14 +38,10 @@ class DocumentWriter {
     EntryWriter& entry_writer;
     KeyLocks key_locks;
     FragmentRegistry fragments;
-    // Bounds the large documents that writes return, while they wait for their log entries and
-    // until they are sent.
-    storage::LoadBudget result_budget;
   };
 
   DocumentWriter(Runtime& runtime, Statistics& statistics, EntryWriter& entry_writer)
-      : state_{statistics, entry_writer, KeyLocks(runtime), FragmentRegistry(runtime),
-               storage::LoadBudget(runtime, 16 * work_sizes::batch_bytes)},
+      : state_{statistics, entry_writer, KeyLocks(runtime), FragmentRegistry(runtime)},
         load_dictionaries_(runtime) {}
 
   // Executes an update or delete on the latest `document` under `key`; see
@@ -64,11 +62,6 @@ class DocumentWriter {
   // A change by other rules, which the statistics do not count.
   Status stage_change(WriteBatch& write_batch, const Collection& collection, DocumentChange change,
                       ChangeRules rules);
-
-  // Returns the same bytes, which count toward State::result_budget until they are destroyed.
-  storage::Value track_result(storage::Value result) {
-    return state_.result_budget.track_value(std::move(result));
-  }
 
   LoadDictionaries& get_load_dictionaries() { return load_dictionaries_; }
   EntryWriter& get_entry_writer() { return state_.entry_writer; }

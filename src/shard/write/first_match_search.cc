@@ -180,10 +180,12 @@ Task<Status> FirstMatchSearch::continue_search() {
   verdicts_.clear();
   earlier_ranking_ = std::exchange(ranking_, {});
   for (Match& match : earlier_ranking_.matches) match.document = nullptr;
-  has_batch_ = true;
   std::size_t max_matches = std::numeric_limits<std::size_t>::max();
   if (cursor_->get_plan().is_sorted) max_matches = reads_ahead_ ? sorted_batch_matches : 1;
-  co_return co_await batch_.read_batch(context_, *cursor_, max_matches);
+  // A later batch must observe every change since its predecessor, so it waits with its watch.
+  if (has_batch_) co_return co_await batch_.read_batch(context_, *cursor_, max_matches);
+  CO_ASSIGN_OR_RETURN(has_batch_, co_await batch_.try_read_batch(context_, *cursor_, max_matches));
+  co_return Status();
 }
 
 }  // namespace waybill::shard

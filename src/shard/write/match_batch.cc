@@ -6,6 +6,30 @@ namespace waybill::shard {
 
 Task<Status> MatchBatch::read_batch(LogContext& context, DocumentCursor& cursor,
                                     std::size_t max_matches) {
+  memory_.emplace(context.runtime, ScanMemory::Purpose::write);
+  return begin_batch(context, cursor, max_matches);
+}
+
+Task<Result<bool>> MatchBatch::try_read_batch(LogContext& context, DocumentCursor& cursor,
+                                              std::size_t max_matches) {
+  if (!std::exchange(has_waited_, false))
+    memory_.emplace(context.runtime, ScanMemory::Purpose::write);
+  if (memory_->try_begin_batch(/*is_long=*/false)) {
+    std::string position = cursor.get_position();
+    CO_RETURN_IF_ERROR(co_await begin_batch(context, cursor, max_matches));
+    if (!memory_->is_refused()) co_return true;
+    cursor.set_position(std::move(position));
+  }
+  // The watch would keep every document that other requests write meanwhile.
+  watch_.reset();
+  scanned_matches_.clear();
+  co_await memory_->wait_for_charge();
+  has_waited_ = true;
+  co_return false;
+}
+
+Task<Status> MatchBatch::begin_batch(LogContext& context, DocumentCursor& cursor,
+                                     std::size_t max_matches) {
   scanned_matches_.clear();
   cursor_ = &cursor;
   watch_.emplace(context.overlay, cursor.get_document_range());
@@ -35,18 +59,17 @@ Task<Status> MatchBatch::collect_matches(LogContext& context, std::size_t max_ma
     std::size_t remaining_count;
     std::size_t remaining_bytes;
   };
-  // The read must not wait for the batch's own matches.
-  tracked_matches_.clear();
   const auto collector = std::make_shared<Collector>(consume_, std::move(scanned_matches_),
                                                      max_matches, context.options.scan_batch_bytes);
   Status status = co_await cursor_->read_batch(
-      context, std::bind_front(&Collector::add_match, collector.get()), collector);
+      context, *memory_, std::bind_front(&Collector::add_match, collector.get()), collector);
   scanned_matches_ = std::move(collector->matches);
-  if (context.store.has_large_values()) {
-    for (const auto& [key, document] : scanned_matches_) {
-      tracked_matches_.push_back(context.store.track_value(document));
-    }
-  }
+  // A map's node, and the allocations of a key and a shared string.
+  constexpr std::size_t match_overhead_bytes = 160;
+  std::size_t byte_count = 0;
+  for (const auto& [key, document] : scanned_matches_)
+    byte_count += key.size() + document->size() + match_overhead_bytes;
+  memory_->retain_bytes(byte_count);
   co_return status;
 }
 

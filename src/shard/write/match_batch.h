@@ -38,6 +38,10 @@ class MatchBatch {
   // Reads the next batch of `cursor`, which must outlive this object. Consumed matches do not count
   // for `max_matches`, which is positive.
   Task<Status> read_batch(LogContext& context, DocumentCursor& cursor, std::size_t max_matches);
+  // For a client's first batch. Returns false, without a batch, after it has waited for memory. The
+  // caller then checks the ownership again, and repeats the call.
+  Task<Result<bool>> try_read_batch(LogContext& context, DocumentCursor& cursor,
+                                    std::size_t max_matches);
 
   // The methods below require a batch.
 
@@ -57,6 +61,7 @@ class MatchBatch {
   bool has_changes() const { return !watch_->get_changes().empty(); }
 
  private:
+  Task<Status> begin_batch(LogContext& context, DocumentCursor& cursor, std::size_t max_matches);
   Task<Status> collect_matches(LogContext& context, std::size_t max_matches);
   // Returns the unchanged matches, and the changed documents that the batch would have examined.
   Result<Matches> find_candidates(std::string_view min_key) const;
@@ -67,8 +72,10 @@ class MatchBatch {
   DocumentCursor* cursor_ = nullptr;
   std::optional<Overlay::Watch> watch_;
   Matches scanned_matches_;
-  // Makes the large ones count toward the store's LoadBudget.
-  std::vector<storage::Value> tracked_matches_;
+  // Set with the first batch.
+  std::optional<ScanMemory> memory_;
+  // memory_ has the charge for the next try_read_batch.
+  bool has_waited_ = false;
   Status filter_status_;
 };
 

@@ -64,8 +64,8 @@ class MultiWrite {
       if (std::exchange(is_batch_unfinished_, false)) continue;
       const std::size_t max_matches = is_in_key_order() ? context_.options.slice_documents
                                                         : std::numeric_limits<std::size_t>::max();
-      CO_RETURN_IF_ERROR(co_await batch_.read_batch(context_, *cursor_, max_matches));
-      has_batch_ = true;
+      CO_ASSIGN_OR_RETURN(has_batch_,
+                          co_await batch_.try_read_batch(context_, *cursor_, max_matches));
     }
   }
 

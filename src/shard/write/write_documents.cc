@@ -143,7 +143,6 @@ class StatementBatch {
       status.error().outcome_unknown |= write_batch_.has_appended();
       return status;
     }
-    share_large_result();
     return command_.wait_for_commit();
   }
 
@@ -172,19 +171,6 @@ class StatementBatch {
 
   MonotonicTime get_recent_time() const {
     return context_.runtime.get_scheduler().get_recent_time();
-  }
-
-  // A large document counts toward the result budget from here until it is sent. Only
-  // findAndModify returns one, and it has one statement.
-  void share_large_result() {
-    const StatementResult& last = *reply_.results().rbegin();
-    if (last.document().size() <= context_.options.slice_bytes) return;
-    call_.get_reply()
-        .add_field(messages::WriteReply::kResultsFieldNumber)
-        .parts.push_back(
-            context_.document_writer.track_result(storage::make_value(last.SerializeAsString())));
-    // RemoveLast would keep the memory.
-    reply_.mutable_results()->DeleteSubrange(reply_.results_size() - 1, 1);
   }
 
   const Statement& get_statement() const { return request_.statements(reply_.results_size()); }
@@ -427,6 +413,20 @@ class StatementBatch {
   int search_position_ = -1;
 };
 
+// Returns the charge for a large document in the reply, which is then sent without another copy.
+// Only findAndModify returns one, and it has one statement.
+MemoryCharge share_large_result(Runtime& runtime, rpc::SharedReply<messages::WriteReply>& reply) {
+  auto& results = *reply.message.mutable_results();
+  const std::size_t byte_count = results.empty() ? 0 : results.rbegin()->document().size();
+  if (byte_count <= work_sizes::piece_bytes) return {};
+  reply.add_field(messages::WriteReply::kResultsFieldNumber)
+      .add_part(results.rbegin()->SerializeAsString());
+  // RemoveLast would keep the memory.
+  results.DeleteSubrange(results.size() - 1, 1);
+  // Its retry record and its log entry have copies.
+  return get_memory_budget(runtime, MemoryUse::write_effects).add_charge(3 * byte_count);
+}
+
 }  // namespace
 
 rpc::CallTask write_documents(WriteCall& call, WriteContext& context) {
@@ -450,6 +450,7 @@ rpc::CallTask write_documents(WriteCall& call, WriteContext& context) {
   const std::optional<HybridTime> change_time = batch->find_change_time();
   replication::PrimaryWait commit = batch->wait_for_commit(std::move(status));
   batch.reset();
+  const MemoryCharge result_charge = share_large_result(context.runtime, call.get_reply());
   status = co_await commit;
   if (status.ok()) {
     call.get_reply().message.set_operation_time(

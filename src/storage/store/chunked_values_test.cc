@@ -58,8 +58,9 @@ TEST_F(ChunkedValuesTest, AValueThatLooksLikeAMarkerKeepsItsBytes) {
 }
 
 TEST_F(ChunkedValuesTest, PinsOfLargeValuesWaitForEarlierOnes) {
-  const Options options{.cache_bytes = 1, .value_chunk_bytes = 10, .min_load_budget_bytes = 200};
+  const Options options{.cache_bytes = 1, .value_chunk_bytes = 10};
   const auto store = *Store::open(runtime_, "/store", factory_, options);
+  get_memory_budget(runtime_, MemoryUse::large_values).set_limit(200);
   for (const char* key : {"a", "b", "c"}) put_value(*store, key, std::string(100, 'x'));
   ASSERT_TRUE(runtime_.run_task(store->flush()).ok());
   std::optional first = runtime_.run_task(store->pin_keys({"a"}));
@@ -69,11 +70,10 @@ TEST_F(ChunkedValuesTest, PinsOfLargeValuesWaitForEarlierOnes) {
   tasks.spawn(task_internal::store_result(store->pin_keys({"c"}), third, nullptr));
   world_.run_for(1s);
   EXPECT_FALSE(third);
-  Value reply = store->track_value(*store->get_cached("a"));
-  first.reset();
-  world_.run_for(100ms);
+  // Replication does not wait behind the requests.
+  EXPECT_TRUE(runtime_.run_task(store->get("c")).ok());
   EXPECT_FALSE(third);
-  reply.reset();
+  first.reset();
   world_.run_for(100ms);
   EXPECT_TRUE(third);
 }

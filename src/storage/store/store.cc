@@ -141,6 +141,7 @@ Store::Store(Runtime& runtime, std::shared_ptr<DataDirectory> directory, const O
                           },
                           memtable_written_, io_budget_, scrubber_}),
       tasks_(runtime) {
+  runtime.get_memory().set_member_limits(options.cache_bytes);
   io_budget_.watch_latency(pending_reads_.get_durations());
   state_.store_ = this;
   state_.caches_ = caches_;
@@ -222,8 +223,12 @@ void Store::apply_mutation(WriteBatch::KeyMutation& mutation) {
 
 void Store::resize_value_cache() {
   const std::uint64_t scan_bytes = scan_cache_.get_byte_count();
+  // The documented bound has room for this much beside cache_bytes.
+  const std::uint64_t spare_bytes = options_.cache_bytes / 8 + 16 * mebibyte;
+  const std::uint64_t request_bytes =
+      std::max(runtime_.get_memory().get_used_bytes(), spare_bytes) - spare_bytes;
   const std::uint64_t used_bytes =
-      get_engine_cache_bytes(options_) + engine_->get_excess_cache_bytes() +
+      request_bytes + get_engine_cache_bytes(options_) + engine_->get_excess_cache_bytes() +
       get_allocator_bytes(options_) + scan_bytes + get_unwritten_bytes() + charged_bytes_ +
       copies_per_value * largest_value_bytes_;
   cache_.set_capacity(options_.cache_bytes - std::min(options_.cache_bytes, used_bytes));

@@ -13,6 +13,7 @@
 
 #include "base/cluster_version.h"
 #include "runtime/delay_gauge.h"
+#include "runtime/memory_budget.h"
 #include "runtime/task_group.h"
 #include "storage/cache/value_cache.h"
 #include "storage/disk/data_directory.h"
@@ -21,7 +22,6 @@
 #include "storage/options.h"
 #include "storage/store/delta_tracker.h"
 #include "storage/store/garbage_collector.h"
-#include "storage/store/load_budget.h"
 #include "storage/store/pending_reads.h"
 #include "storage/store/probe_policy.h"
 #include "storage/store/read_batcher.h"
@@ -122,7 +122,8 @@ class Store {
   // Returns the current value (null if the key is absent), or nullopt if that requires disk I/O.
   std::optional<Value> get_cached(std::string_view key);
   // Returns the value that is current when the task completes. Suspends only if get_cached would
-  // fail. `key` must be valid when the task starts.
+  // fail, and never for memory, so replication and commits can use it. `key` must be valid when the
+  // task starts.
   Task<Result<Value>> get(std::string_view key);
   // True if get_cached is very likely to succeed. It costs less, and does not count as a use.
   bool has_cache_entry(std::string_view key) const { return cache_.contains(key); }
@@ -137,20 +138,12 @@ class Store {
     cache_.queue_prefetch(key, target);
   }
   void run_prefetches() { cache_.run_prefetches(); }
-  // True if loading the key may count toward the LoadBudget. Pin at most one such key
-  // at a time.
+  // True if the key's value is stored in chunks. Pin at most one such key at a time.
   bool is_large(std::string_view key) const { return chunked_values_->find_value_bytes(key) > 0; }
   bool has_large_values() const { return !chunked_values_->empty(); }
-  // Hold the result while a background job reads `range`. It covers one joined value and its
-  // visitor's copy.
-  Task<LoadBudget::Permit> admit_scan(const KeyRange& range) {
-    return admit_load(2 * chunked_values_->bound_value_bytes(range));
-  }
-  // For a value that outlives its Pin or its scan. See LoadBudget::track_value.
-  Value track_value(Value value) {
-    if (value->size() <= options_.value_chunk_bytes) return value;
-    return load_budget_.track_value(std::move(value));
-  }
+  // Call it before a background job reads `range`. Returns what the job needs of
+  // MemoryUse::large_values: one joined value and its visitor's copy.
+  std::uint64_t expect_scan(const KeyRange& range);
   // Takes `byte_count` from the value cache for other memory, until the result is destroyed.
   [[nodiscard]] auto charge_memory(std::uint64_t byte_count) {
     charged_bytes_ += byte_count;
@@ -159,7 +152,8 @@ class Store {
   }
   // Returns false if the disk is overloaded, and a request that would load keys should be refused.
   bool admit_miss() { return read_batcher_.admit_miss(); }
-  // Loads `keys`, so that the caller can then read them all from one state without suspending.
+  // Loads `keys`, so that the caller can then read them all from one state without suspending. It
+  // waits for their memory, which the result holds.
   Task<Result<Pin>> pin_keys(std::vector<std::string> keys);
 
   std::uint64_t get_cache_bytes() const { return options_.cache_bytes; }
@@ -271,9 +265,12 @@ class Store {
   void adopt_engine(OpenedEngine opened, const PinnedValues& pinned_values = {});
   std::optional<Value> find_in_memtables(std::string_view key) const;
   PinnedKeys::value_type& add_pinned_key(Pin& pin, std::string key);
-  // Does not suspend for zero bytes.
-  Task<LoadBudget::Permit> admit_load(std::uint64_t byte_count);
-  Task<Status> load_pinned_keys(Pin& pin);
+  void add_pinned_keys(Pin& pin, std::vector<std::string> keys);
+  void expect_value(std::uint64_t byte_count);
+  Task<> charge_pin(Pin& pin, MemoryUse use, std::uint64_t byte_count);
+  Task<Status> load_pinned_keys(Pin& pin, bool is_charged);
+  // With `is_batched`, it leaves the values that EngineSnapshot::get_many omits.
+  Task<Status> read_missing_values(Pin& pin, bool is_batched);
   // Returns true if a collapse that starts at the same key is already running.
   bool report_tombstones(TombstoneSpan span);
   Task<> collapse_tombstones();
@@ -308,8 +305,6 @@ class Store {
   std::shared_ptr<ValueFileEngine> value_files_;
   std::function<ClusterVersion()> get_cluster_version_ = [] { return newest_cluster_version; };
   std::shared_ptr<ChunkedValues> chunked_values_;
-  LoadBudget load_budget_{runtime_,
-                          std::max(options_.cache_bytes / 16, options_.min_load_budget_bytes)};
   std::shared_ptr<Caches> caches_;
   ScanCache& scan_cache_ = caches_->scans;
   Snapshot state_;
@@ -388,7 +383,7 @@ class Store::Pin {
   Pin& operator=(Pin&& other) noexcept {
     std::swap(owner_, other.owner_);
     std::swap(keys_, other.keys_);
-    std::swap(permit_, other.permit_);
+    std::swap(charges_, other.charges_);
     return *this;
   }
   ~Pin() {
@@ -397,12 +392,17 @@ class Store::Pin {
     }
   }
 
+  // False if it has loaded at most two small values.
+  bool is_charged() const { return !charges_.empty(); }
+
  private:
   friend class Store;
 
+  std::uint64_t count_value_bytes() const;
+
   PinnedKeys* owner_ = nullptr;
   std::vector<PinnedKeys::iterator> keys_;
-  LoadBudget::Permit permit_;
+  std::vector<MemoryCharge> charges_;
 };
 
 }  // namespace waybill::storage

@@ -1,6 +1,7 @@
 // The read path of Store.
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "base/work_sizes.h"
@@ -9,6 +10,14 @@
 
 namespace waybill::storage {
 namespace {
+
+// A document and its session mark. Such loads are limited by the MissLimit, which must see their
+// whole queue.
+constexpr std::size_t max_uncharged_key_count = 2;
+// The charge for a value that get_many has yet to return.
+constexpr std::size_t expected_small_value_bytes = 32 * kibibyte;
+
+std::uint64_t get_size(const Value& value) { return value ? value->size() : 0; }
 
 // Accumulates the result of one ScanRequest over several passes.
 class ScanCollector {
@@ -64,14 +73,12 @@ class ScanCollector {
   bool has_stopped_ = false;
 };
 
-// Completes `values`, which is empty or a result of get_many.
 Result<OptionalValues> read_values(const EngineSnapshot& snapshot,
-                                   const std::vector<std::string>& keys, OptionalValues values) {
-  if (values.empty()) values = snapshot.get_many(keys);
-  for (std::size_t index = 0; index < keys.size(); ++index) {
-    if (values[index]) continue;
-    ASSIGN_OR_RETURN(values[index],
-                     snapshot.get(keys[index], ReadMode::blocking, CachePolicy::bypass));
+                                   const std::vector<std::string>& keys) {
+  OptionalValues values;
+  for (const std::string& key : keys) {
+    ASSIGN_OR_RETURN(values.emplace_back(),
+                     snapshot.get(key, ReadMode::blocking, CachePolicy::bypass));
   }
   return values;
 }
@@ -116,18 +123,22 @@ Task<Result<Value>> Store::get(std::string_view key) {
   if (std::optional<Value> value = get_cached(key)) co_return *std::move(value);
   Pin pin;
   const std::string& pinned_key = add_pinned_key(pin, std::string(key)).first;
-  CO_RETURN_IF_ERROR(co_await load_pinned_keys(pin));
+  CO_RETURN_IF_ERROR(co_await load_pinned_keys(pin, /*is_charged=*/false));
   co_return get_cached(pinned_key).value();
 }
 
 Task<Result<Store::Pin>> Store::pin_keys(std::vector<std::string> keys) {
   Pin pin;
+  add_pinned_keys(pin, std::move(keys));
+  CO_RETURN_IF_ERROR(co_await load_pinned_keys(pin, /*is_charged=*/true));
+  co_return pin;
+}
+
+void Store::add_pinned_keys(Pin& pin, std::vector<std::string> keys) {
   for (std::string& key : keys) {
     auto& [pinned_key, pinned] = add_pinned_key(pin, std::move(key));
     if (!pinned.base_value) pinned.base_value = get_cached(pinned_key);
   }
-  CO_RETURN_IF_ERROR(co_await load_pinned_keys(pin));
-  co_return pin;
 }
 
 Store::PinnedKeys::value_type& Store::add_pinned_key(Pin& pin, std::string key) {
@@ -138,20 +149,85 @@ Store::PinnedKeys::value_type& Store::add_pinned_key(Pin& pin, std::string key) 
   return *pinned;
 }
 
-Task<LoadBudget::Permit> Store::admit_load(std::uint64_t byte_count) {
-  if (byte_count == 0) co_return LoadBudget::Permit();
+void Store::expect_value(std::uint64_t byte_count) {
+  if (byte_count == 0) return;
   largest_value_bytes_ = std::max(largest_value_bytes_, byte_count);
   resize_value_cache();
-  co_return co_await load_budget_.acquire(byte_count);
 }
 
-Task<Status> Store::load_pinned_keys(Pin& pin) {
-  std::uint64_t large_bytes = 0;
-  for (const auto& pinned : pin.keys_) {
-    if (!pinned->second.base_value) large_bytes += chunked_values_->find_value_bytes(pinned->first);
-  }
-  if (large_bytes > 0) pin.permit_ = co_await admit_load(large_bytes);
+std::uint64_t Store::expect_scan(const KeyRange& range) {
+  const std::uint64_t byte_count = 2 * chunked_values_->bound_value_bytes(range);
+  expect_value(byte_count);
+  return byte_count;
+}
 
+Task<> Store::charge_pin(Pin& pin, MemoryUse use, std::uint64_t byte_count) {
+  MemoryBudget& budget = get_memory_budget(runtime_, use);
+  std::optional<MemoryCharge> charge = budget.try_acquire(byte_count);
+  if (!charge) {
+    // A waiter must not keep what the cache evicts, or what other requests load or write.
+    std::vector<std::string> released_keys;
+    std::erase_if(pin.keys_, [&](const auto& pinned) {
+      const std::optional<Value>& value = pinned->second.base_value;
+      if (value && get_size(*value) <= expected_small_value_bytes) return false;
+      released_keys.push_back(pinned->first);
+      if (--pinned->second.pin_count == 0) pinned_keys_.erase(pinned);
+      return true;
+    });
+    if (pin.is_charged()) pin.charges_.back().resize(pin.count_value_bytes());
+    charge = co_await budget.acquire(byte_count);
+    add_pinned_keys(pin, std::move(released_keys));
+  }
+  pin.charges_.push_back(*std::move(charge));
+}
+
+std::uint64_t Store::Pin::count_value_bytes() const {
+  std::uint64_t byte_count = 0;
+  for (const auto& pinned : keys_)
+    byte_count += get_size(pinned->second.base_value.value_or(nullptr));
+  return byte_count;
+}
+
+// The size of a value is unknown until it has been read. So the small ones are read first, and each
+// of the others is charged for the most that it can have.
+Task<Status> Store::load_pinned_keys(Pin& pin, bool is_charged) {
+  const auto is_missing = [](const auto& pinned) { return !pinned->second.base_value; };
+  std::size_t missing_count = 0;
+  for (auto position = pin.keys_.begin(); position != pin.keys_.end(); ++position) {
+    // A step of a write may ask for a key twice.
+    const bool is_repeated = missing_count <= max_uncharged_key_count &&
+                             std::find(pin.keys_.begin(), position, *position) != position;
+    if (is_missing(*position) && !is_repeated) ++missing_count;
+  }
+  if (missing_count == 0) co_return Status();
+  uncached_key_.clear();
+  disk_reads_.increment(missing_count);
+  if (is_charged && missing_count > max_uncharged_key_count)
+    co_await charge_pin(pin, MemoryUse::small_loads, missing_count * expected_small_value_bytes);
+  CO_RETURN_IF_ERROR(co_await read_missing_values(pin, /*is_batched=*/true));
+
+  if (std::ranges::any_of(pin.keys_, is_missing)) {
+    std::uint64_t large_bytes = 0;
+    std::uint64_t byte_count = pin.count_value_bytes();
+    for (const auto& pinned : pin.keys_ | std::views::filter(is_missing)) {
+      const std::uint64_t value_bytes = chunked_values_->find_value_bytes(pinned->first);
+      large_bytes += value_bytes;
+      byte_count += value_bytes > 0 ? value_bytes : options_.value_chunk_bytes;
+    }
+    expect_value(large_bytes);
+    if (is_charged) {
+      co_await charge_pin(pin, large_bytes > 0 ? MemoryUse::large_values : MemoryUse::medium_loads,
+                          byte_count);
+    }
+    CO_RETURN_IF_ERROR(co_await read_missing_values(pin, /*is_batched=*/false));
+  }
+  if (!pin.is_charged()) co_return Status();
+  pin.charges_.erase(pin.charges_.begin(), pin.charges_.end() - 1);
+  pin.charges_.back().resize(pin.count_value_bytes());
+  co_return Status();
+}
+
+Task<Status> Store::read_missing_values(Pin& pin, bool is_batched) {
   std::vector<std::string> keys;
   std::vector<PinnedKey*> targets;
   for (const auto& pinned : pin.keys_) {
@@ -164,22 +240,20 @@ Task<Status> Store::load_pinned_keys(Pin& pin) {
   }
   if (keys.empty()) co_return Status();
 
-  uncached_key_.clear();
-  disk_reads_.increment(keys.size());
   const PendingReads::Read pending(pending_reads_);
   // It only names the generation: with the memtables, the next apply() would copy their pages.
   Snapshot snapshot;
   snapshot.generation_ = state_.generation_;
   Result<OptionalValues> values = OptionalValues();
-  if (keys.size() < ReadBatcher::full_key_count &&
+  if (is_batched && keys.size() < ReadBatcher::full_key_count &&
       runtime_.get_scheduler().get_context().work_class == WorkClass::point) {
     values = co_await read_batcher_.read_keys(state_.base_, keys);
-  }
-  if (values->empty() || !std::ranges::all_of(*values, &std::optional<Value>::has_value)) {
+  } else {
     values = co_await run_in_background(
         runtime_, ThreadPool::read,
-        [base = state_.base_, keys = std::move(keys), partial = *std::move(values)]() mutable {
-          return read_values(*base, keys, std::move(partial));
+        [base = state_.base_, keys = std::move(keys), is_batched]() -> Result<OptionalValues> {
+          if (is_batched) return base->get_many(keys);
+          return read_values(*base, keys);
         });
   }
   if (!values.ok()) {
