@@ -118,7 +118,7 @@ Task<Status> ShardScan::fetch_plans(Context& context) {
   const auto lacks_plan = [this](const ScanStream& stream) {
     return stream.needs_batch() && !statistics_.contains(stream.part.shard);
   };
-  while (!is_planned_ || std::ranges::any_of(streams_, lacks_plan)) {
+  while (!is_planned_ || needs_window() || std::ranges::any_of(streams_, lacks_plan)) {
     CO_RETURN_IF_ERROR(co_await advance_streams(context, dispatcher, 1));
   }
   co_return {};
