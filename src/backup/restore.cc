@@ -88,7 +88,7 @@ class CollectionRestore {
         expiry_policy_(expiry_policy),
         backup_(backup),
         metadata_(backup.metadata()),
-        shard_key_index_name_(query::make_shard_key_index(pattern).name),
+        pattern_(pattern),
         loader_(cluster, metadata_.name(), std::move(pattern)) {
     origin_.set_incarnation(metadata_.incarnation());
     origin_.set_backup_time(backup_time);
@@ -155,9 +155,7 @@ class CollectionRestore {
     request.set_shard_key(metadata_.shard_key());
     request.set_collation(metadata_.collation());
     request.set_is_unique(messages::enforces_unique_shard_key(metadata_));
-    const auto pattern =
-        document::ShardKeyPattern::parse(document::DocumentView(metadata_.shard_key()));
-    if (pattern->has_hashed_prefix()) request.set_initial_range_count(1);
+    if (pattern_.has_hashed_prefix()) request.set_initial_range_count(1);
     co_return co_await run_command(cluster_, methods::shard_collection, request);
   }
 
@@ -190,7 +188,12 @@ class CollectionRestore {
   // Moves one run of ranges to each shard before splitting it, so the number of moves is small.
   Task<Status> place_ranges() {
     const std::vector<std::string> shard_names = loader_.get_available_shard_names();
-    const std::vector<std::string> part_bounds = choose_part_bounds(backup_, shard_names.size());
+    // The balancers of earlier releases have created bounds that are no shard keys.
+    const auto is_malformed = [this](const std::string& bound) {
+      return !pattern_.is_expressible_bound(bound);
+    };
+    std::vector<std::string> part_bounds = choose_part_bounds(backup_, shard_names.size());
+    std::erase_if(part_bounds, is_malformed);
     CO_RETURN_IF_ERROR(co_await split_ranges(part_bounds));
     for (std::size_t index = 0; !part_bounds.empty() && index <= part_bounds.size(); ++index) {
       messages::MoveRangeRequest request;
@@ -202,6 +205,7 @@ class CollectionRestore {
     std::vector<std::string> bounds;
     for (int index = 1; index < backup_.ranges_size(); ++index)
       bounds.push_back(backup_.ranges(index).min());
+    std::erase_if(bounds, is_malformed);
     co_return co_await split_ranges(bounds);
   }
 
@@ -240,9 +244,10 @@ class CollectionRestore {
     *request.mutable_collection() = loader_.make_reference();
     for (const routing::IndexDefinition& index : listed.collections(0).metadata().indexes()) {
       const auto& indexes = metadata_.indexes();
-      const bool is_own = (metadata_.is_sharded() && index.name() == shard_key_index_name_) ||
-                          (is_resumed && std::ranges::count(indexes, index.name(),
-                                                            &routing::IndexDefinition::name) > 0);
+      const bool is_own =
+          (metadata_.is_sharded() && index.name() == query::make_shard_key_index(pattern_).name) ||
+          (is_resumed &&
+           std::ranges::count(indexes, index.name(), &routing::IndexDefinition::name) > 0);
       if (is_own && std::ranges::count(indexes, index.specification(),
                                        &routing::IndexDefinition::specification) == 0) {
         request.add_index_ids(index.id());
@@ -294,7 +299,7 @@ class CollectionRestore {
   const CollectionBackup& backup_;
   routing::CollectionMetadata metadata_;
   messages::BackupOrigin origin_;
-  std::string shard_key_index_name_;
+  document::ShardKeyPattern pattern_;
   CollectionLoader loader_;
 };
 

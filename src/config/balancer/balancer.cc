@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "config/balancer/bound_repair.h"
 #include "config/balancer/boundary_policy.h"
 #include "config/balancer/zone_statistics.h"
 #include "config/commands/zone_plans.h"
@@ -53,6 +54,7 @@ Balancer::Balancer(const Context& context, std::uint64_t& round_count)
       transfers_(context.runtime),
       tasks_(context.runtime) {
   tasks_.spawn(run_rounds());
+  tasks_.spawn(run_bound_repairs(context), WorkClass::maintenance);
 }
 
 Task<> Balancer::run_rounds() {

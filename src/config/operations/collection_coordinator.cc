@@ -287,6 +287,18 @@ Task<Status> CollectionCoordinator::change_indexes(const Step& step) {
   const std::optional<messages::WriteError> error =
       co_await poll_shards(owners, shard_methods::set_indexes, request);
   if (error && !is_building) {
+    // A rebuild has met a document that its global index cannot hold.
+    const Error violation{ErrorCode{error->code()}, error->message()};
+    const Collection* const rebuilt = find_collection_at(step);
+    if (rebuilt != nullptr &&
+        !remove_violated_index(context_.catalog, *rebuilt, violation).collections().empty()) {
+      WAYBILL_LOG(context_.runtime, error, "index_removed", "collection={} cause={}",
+                  step.collection, violation.message);
+      co_await finish_step(step, [&](const Collection& indexed) {
+        return remove_violated_index(context_.catalog, indexed, violation);
+      });
+      co_return Status();
+    }
     co_return make_error(ErrorCode{error->code()}, "cannot remove an index: {}", error->message());
   }
   co_await finish_step(

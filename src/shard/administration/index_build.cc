@@ -26,6 +26,11 @@ bool is_building(const CollectionRecord& record, std::uint64_t index_id) {
   return std::ranges::count(record.building_index_ids(), index_id) > 0;
 }
 
+// True until the config service has committed the first build of a global index.
+bool is_first_backfill(const routing::IndexDefinition& index) {
+  return index.backfill_number() == 1 && index.is_build_uncommitted();
+}
+
 bool is_restoring(const CollectionRecord& record) {
   return std::ranges::any_of(record.metadata().indexes(), [&](const auto& index) {
     return index.is_restored() && is_building(record, index.id());
@@ -134,13 +139,13 @@ class IndexBuild {
     CO_ASSIGN_OR_RETURN(const Collection* collection, find_collection());
     DocumentCursor cursor(collection->schema, collection->owned.get_intervals());
     std::vector<const GlobalIndex*> indexes;
-    // A rebuild and a restore must accept the documents that they find.
+    // A rebuild and a restore must accept the duplicates that they find.
     bool is_checked = true;
     for (const routing::IndexDefinition& definition : metadata_.indexes()) {
       const GlobalIndex* const index = cursor.get_schema()->find_global_index(definition.id());
       if (index == nullptr || !is_building(collection->record, definition.id())) continue;
       indexes.push_back(index);
-      is_checked &= definition.backfill_number() == 1 && !definition.is_restored();
+      is_checked &= is_first_backfill(definition) && !definition.is_restored();
       // A restore of those ranges would add no entries.
       if (definition.backfill_number() == 1 && !collection->lost.empty())
         co_return messages::make_lost_range_error(context_.replica.get_replica_set().name(),
@@ -366,6 +371,11 @@ class IndexBuild {
     ASSIGN_OR_RETURN(const Collection* collection, find_collection());
     CollectionRecord record = collection->record;
     record.clear_building_index_ids();
+    // A rebuild accepts duplicates, so a first build still needs its own backfill.
+    for (const routing::IndexDefinition& index : metadata_.indexes()) {
+      if (is_repair_ && is_first_backfill(index) && is_building(collection->record, index.id()))
+        record.add_building_index_ids(index.id());
+    }
     record.clear_index_build_position();
     record.clear_backfill_position();
     record.clear_deferred_metadata();

@@ -18,6 +18,7 @@ class OperationRunner {
 
   // Identifies the running or last operation of this term; zero if there is none.
   std::uint64_t get_id() const { return id_; }
+  bool has_outcome() const { return outcome_.has_value(); }
   // Cancels the current operation and starts `operation`.
   void start_operation(std::uint64_t id, Task<Status> operation);
   void stop_operation();

@@ -9,9 +9,20 @@ using messages::OperationProgress;
 Task<Result<OperationProgress>> SchemaChanges::set_indexes(
     const messages::SetIndexesRequest& request) {
   const routing::CollectionMetadata& metadata = request.metadata();
-  return poll_operation(index_builds_, IncarnationId{metadata.incarnation()},
-                        metadata.index_version() + 1, request.wait_ms(), /*may_be_required=*/true,
-                        build_indexes(context_, document_writer_, metadata, request.is_repair()));
+  const IncarnationId incarnation{metadata.incarnation()};
+  // A repair omits the backfills, so the coordinator's request follows it as another operation.
+  const std::uint64_t repair_id = 2 * metadata.index_version() + 1;
+  const auto runner = index_builds_.find(incarnation);
+  const std::uint64_t last_id = runner == index_builds_.end() ? 0 : runner->second->get_id();
+  if (!request.is_repair() && last_id == repair_id && !runner->second->has_outcome()) {
+    co_return make_error(ErrorCode::cancelled, "the indexes of {} are being repaired",
+                         metadata.name());
+  }
+  const std::uint64_t id =
+      request.is_repair() && last_id != repair_id + 1 ? repair_id : repair_id + 1;
+  co_return co_await poll_operation(
+      index_builds_, incarnation, id, request.wait_ms(), /*may_be_required=*/true,
+      build_indexes(context_, document_writer_, metadata, request.is_repair()));
 }
 
 Task<Result<OperationProgress>> SchemaChanges::rekey_collection(

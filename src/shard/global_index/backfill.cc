@@ -18,29 +18,40 @@ constexpr Duration batch_timeout = 5s;
 
 // A background job shares it.
 struct KeyBatch {
+  // A document that `index` cannot hold. Only a restore or an accepted loss can store one.
+  struct Refusal {
+    const GlobalIndex* index;
+    // {_id: ...}
+    std::string id;
+    Error error;
+  };
+
   Result<bool> add_document(std::string_view key, std::string_view document) {
     ++document_count;
     for (const GlobalIndex* index : indexes) {
       Result<std::vector<std::string>> keys = index->get_keys(DocumentView(document));
-      if (!keys.ok() && is_checked) return std::move(keys).error();
-      if (!keys.ok()) continue;
+      if (!keys.ok()) {
+        const std::string id =
+            document::Builder().append_value("_id", DocumentView(document).get("_id")).finish();
+        refusals.push_back({index, id, std::move(keys).error()});
+        continue;
+      }
       for (std::string& index_key : *keys)
         additions.push_back({index, std::string(key), std::move(index_key)});
     }
-    return additions.size() < max_batch_key_count;
+    return additions.size() + refusals.size() < max_batch_key_count;
   }
 
   std::shared_ptr<const Schema> schema;
   std::vector<const GlobalIndex*> indexes;
-  bool is_checked = false;
   std::uint64_t document_count = 0;
   std::vector<Addition> additions;
+  std::vector<Refusal> refusals;
 };
 
 Task<Result<std::shared_ptr<KeyBatch>>> read_keys(StoreContext& context, DocumentCursor& cursor,
-                                                  std::vector<const GlobalIndex*> indexes,
-                                                  bool is_checked) {
-  auto batch = std::make_shared<KeyBatch>(cursor.get_schema(), std::move(indexes), is_checked);
+                                                  std::vector<const GlobalIndex*> indexes) {
+  auto batch = std::make_shared<KeyBatch>(cursor.get_schema(), std::move(indexes));
   ScanMemory memory(context.runtime, ScanMemory::Purpose::write);
   CO_RETURN_IF_ERROR(co_await cursor.read_batch(
       context, memory, std::bind_front(&KeyBatch::add_document, batch.get()), batch));
@@ -185,7 +196,13 @@ Task<Result<std::vector<std::string>>> keep_current_keys(storage::Store& store,
 Task<Status> backfill_batch(LogContext& context, EntryWriter& entry_writer, DocumentCursor& cursor,
                             std::vector<const GlobalIndex*> indexes, bool is_checked) {
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<KeyBatch> batch,
-                      co_await read_keys(context, cursor, std::move(indexes), is_checked));
+                      co_await read_keys(context, cursor, std::move(indexes)));
+  if (!batch->refusals.empty()) {
+    KeyBatch::Refusal& refusal = batch->refusals.front();
+    // The config service removes the index that this suffix names.
+    refusal.error.message += ", in the build of index " + refusal.index->get_name();
+    co_return refusal.error;
+  }
   const DuplicateHandler handle_duplicate = [&](const Addition& /*addition*/,
                                                 Error error) -> Result<bool> {
     if (is_checked) return error;
@@ -213,6 +230,8 @@ Task<Result<std::map<std::string, std::string>>> add_loaded_holders(
     CO_ASSIGN_OR_RETURN(const storage::Value document, co_await context.store.get(key));
     if (document)
       CO_RETURN_IF_ERROR(batch.add_document(key.substr(schema->document_prefix.size()), *document));
+    for (const KeyBatch::Refusal& refusal : std::exchange(batch.refusals, {}))
+      refusals.emplace(key, refusal.error.message);
     if (batch.additions.size() >= max_batch_key_count || &key == &storage_keys.back()) {
       CO_RETURN_IF_ERROR(
           co_await add_batch_holders(context, entry_writer, batch, handle_duplicate, deadline));
@@ -240,7 +259,7 @@ Task<Result<messages::RestoreHoldersReply>> restore_holders(
     DocumentCursor cursor(collection->schema, std::move(kept_intervals));
     cursor.enable_streaming();
     CO_ASSIGN_OR_RETURN(const std::shared_ptr<KeyBatch> batch,
-                        co_await read_keys(shard, cursor, std::move(indexes), false));
+                        co_await read_keys(shard, cursor, std::move(indexes)));
     if (!cursor.is_complete()) reply.set_resume_key(cursor.get_position());
     // These documents are served already. The rebuild reports their duplicates.
     for (Addition& addition : batch->additions) addition.accepts_duplicate = true;
@@ -274,7 +293,7 @@ Task<Result<messages::VerifyEntriesReply>> verify_entries(
   cursor.enable_streaming();
   std::vector<const GlobalIndex*> indexes(1, index);
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<KeyBatch> batch,
-                      co_await read_keys(shard, cursor, std::move(indexes), false));
+                      co_await read_keys(shard, cursor, std::move(indexes)));
   messages::VerifyEntriesReply reply;
   reply.set_document_count(batch->document_count);
   reply.set_key_count(batch->additions.size());
@@ -300,6 +319,7 @@ Task<Result<messages::VerifyEntriesReply>> verify_entries(
       if (std::ranges::none_of(suspects, is_same)) suspects.push_back(std::move(duplicate));
     }
   }
+  for (const KeyBatch::Refusal& refusal : batch->refusals) reply.add_missing_ids(refusal.id);
   // The documents must not have moved meanwhile.
   CO_RETURN_IF_ERROR(co_await ownership_check.admit_request(request.header(), access, deadline));
   CO_RETURN_IF_ERROR(

@@ -4,6 +4,7 @@
 #include "shard/conversions.h"
 #include "shard/global_index/entry_document.h"
 #include "shard/global_index/global_index_context.h"
+#include "shard/global_index/lost_holders.h"
 #include "shard/state/overlay.h"
 #include "shard/statistics/statistics.h"
 #include "shard/transaction/snapshot_reader.h"
@@ -106,12 +107,6 @@ Status stage_item(GlobalIndexContext& context, WriteBatch& write_batch, std::uin
   return {};
 }
 
-// True from an accepted loss of log entries until the index has been rebuilt.
-bool may_lack_holders(const LogContext& context, const Collection& collection) {
-  return collection.record.metadata().required_backfill_number() > 1 &&
-         context.replica.get_replica_set().lossy_term() > collection.record.complete_term();
-}
-
 Status check_complete(const Catalog& catalog, const messages::RequestHeader& header) {
   const Collection* collection = catalog.find_collection(IncarnationId{header.incarnation()});
   if (collection == nullptr || collection->record.metadata().required_backfill_number() == 0)
@@ -181,8 +176,7 @@ Task<Result<messages::WriteEntriesReply>> write_entries(
   const ItemStager stage = [&](WriteBatch& write_batch, const Collection& collection,
                                int index) -> Status {
     const Item& item = request.items(index);
-    if (!access.ignores_loss && may_lack_holders(context.shard, collection))
-      return make_error(ErrorCode::range_lost, "{} may lack entries", collection.schema->name);
+    if (!access.ignores_loss) RETURN_IF_ERROR(check_no_lost_holders(context.shard, collection));
     RETURN_IF_ERROR(
         stage_item(context, write_batch, request.snapshot_time(), collection, item, reply));
     context.shard.read_context.statistics.record_operation(collection.schema->incarnation,

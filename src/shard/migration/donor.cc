@@ -2,6 +2,7 @@
 
 #include "base/work_sizes.h"
 #include "messages/lost_ranges.h"
+#include "shard/global_index/lost_holders.h"
 #include "shard/ownership/catalog_changes.h"
 #include "shard/transaction/drain.h"
 
@@ -28,6 +29,7 @@ Result<const Collection*> Donor::check_transfer(
     return messages::make_lost_range_error(context_.replica.get_replica_set().name(),
                                            collection->schema->name);
   }
+  RETURN_IF_ERROR(check_no_lost_holders(context_, *collection));
   return collection;
 }
 

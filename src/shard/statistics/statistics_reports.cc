@@ -38,14 +38,19 @@ messages::CollectionStatistics Statistics::describe_collection(const Collection&
 
   // The load of a range that has since moved away is left out.
   const LoadSample& load = usage.last_load;
+  std::size_t owned_count = 0;
   for (const std::string& key : load.get_keys()) {
     if (!collection.owned.contains(key)) continue;
-    statistics.add_sampled_keys(std::string(collection.schema->pattern.get_shard_key(key)));
+    ++owned_count;
+    // The balancer cuts ranges at these keys, and a router's probe of a shard has no shard key.
+    const std::string_view shard_key = collection.schema->pattern.get_shard_key(key);
+    if (collection.schema->pattern.is_expressible_bound(shard_key))
+      statistics.add_sampled_keys(std::string(shard_key));
   }
   std::sort(statistics.mutable_sampled_keys()->begin(), statistics.mutable_sampled_keys()->end());
   if (!load.get_keys().empty()) {
     const double owned_fraction =
-        statistics.sampled_keys_size() / static_cast<double>(load.get_keys().size());
+        static_cast<double>(owned_count) / static_cast<double>(load.get_keys().size());
     statistics.set_operations_per_second(static_cast<double>(load.get_operation_count()) *
                                          owned_fraction /
                                          to_seconds(context_.options.statistics_interval));
