@@ -39,11 +39,11 @@ Plan plan_bound_removal(const Catalog& catalog, const Collection& collection,
 
 // Takes the next step for the first such bound. Returns false if the collection has none.
 Task<bool> repair_first_bound(const Context& context, std::string name) {
-  constexpr int batch_range_count = 256;
+  constexpr int batch_range_count = 16;
   std::string position;
   std::optional<std::string> key;
   while (!key && position < document::key_space_max) {
-    co_await yield_if_needed(context.runtime, batch_range_count);
+    co_await yield_if_needed(context.runtime);
     const Collection* const collection = context.catalog.find_collection(name);
     if (collection == nullptr || !collection->is_visible()) co_return false;
     const document::ShardKeyPattern pattern = collection->parse_shard_key();
