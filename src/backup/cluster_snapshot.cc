@@ -59,7 +59,8 @@ Task<Result<bool>> ClusterSnapshot::reacquire(const Manifest& manifest) {
   }
   time_ = HybridTime{manifest.time()};
   const replication::HoldSnapshotRequest request = make_hold_request(hold_duration_);
-  // Every set has passed the time, so a member accepts only the renewal of its hold.
+  last_entry_times_ = {manifest.last_entry_times().begin(), manifest.last_entry_times().end()};
+  // Every set has passed the time, so a current member accepts only the renewal of its hold.
   for (replication::ReplicaSetClient* set : list_sets()) {
     const auto replies = co_await send_hold({set}, request, 5 * hold_call_timeout);
     if (std::ranges::any_of(replies, [](const auto& reply) { return reply.ok(); })) continue;
@@ -67,8 +68,10 @@ Task<Result<bool>> ClusterSnapshot::reacquire(const Manifest& manifest) {
     co_return false;
   }
   renewal_.spawn(renew_holds());
-  CO_ASSIGN_OR_RETURN(const std::string reason, co_await load_cut());
-  if (reason.empty()) co_return true;
+  const Result<std::string> reason = co_await load_cut();
+  if (!reason.ok() && reason.error().code != ErrorCode::snapshot_unavailable)
+    co_return reason.error();
+  if (reason.ok() && reason->empty()) co_return true;
   co_await release();
   co_return false;
 }
@@ -347,9 +350,13 @@ Task<Result<storage::ScanResult>> ClusterSnapshot::scan_set(replication::Replica
     Result<replication::ScanSnapshotReply> reply =
         co_await set.call_any_member(replication::scan_snapshot_method, request, attempt_deadline);
     if (reply.ok() && reply->keys_size() == reply->values_size()) {
-      if (reply->applied_time() != 0) {
-        std::uint64_t& time = last_entry_times_[set.get_replica_set().id()];
-        time = std::max(time, reply->applied_time());
+      // A member that was behind accepts a renewal as a first hold, also after an accepted loss.
+      const std::uint64_t time = reply->applied_time();
+      if (time != 0 &&
+          last_entry_times_.try_emplace(set.get_replica_set().id(), time).first->second != time) {
+        co_return make_error(ErrorCode::snapshot_unavailable,
+                             "{} has given up writes of the backup's cut; take another backup",
+                             set.get_replica_set().name());
       }
       storage::ScanResult result{{}, !reply->has_resume_key(), {reply->resume_key(), range.end}};
       for (int index = 0; index < reply->keys_size(); ++index) {

@@ -2,7 +2,7 @@
 
 #include "config/commands/index_plans.h"
 #include "messages/global_index.h"
-#include "routing/routing_table.h"
+#include "routing/routing_delta.h"
 
 namespace waybill::backup {
 
@@ -12,7 +12,11 @@ CatalogReplay::CatalogReplay(const Manifest& manifest)
       unfinished_drops_(manifest.unfinished_drops().begin(), manifest.unfinished_drops().end()),
       database_names_(manifest.database_names().begin(), manifest.database_names().end()) {
   for (const CollectionBackup& backup : manifest.collections()) {
-    (collections_[backup.metadata().incarnation()].backup = backup).clear_files();
+    Collection& collection = collections_[backup.metadata().incarnation()];
+    collection.backup = backup;
+    collection.backup.clear_files();
+    collection.backup.clear_ranges();
+    for (const RangeSummary& range : backup.ranges()) collection.bounds.insert(range.min());
   }
   for (const messages::ShardRecord& shard : manifest.shards()) {
     shards_.push_back({shard, HybridTime{manifest.time()}});
@@ -62,8 +66,8 @@ Status CatalogReplay::apply_collection(const config::CollectionChange& change, H
     if (!record.is_rename_target()) collections_.erase(incarnation);
     return {};
   }
-  // A backup omits a collection whose drop had begun.
-  if (!is_known && record.state() == config::CollectionRecord::DROPPING) return {};
+  // A backup omits a collection whose drop had begun, and a drop's record may lack its definitions.
+  if (record.state() == config::CollectionRecord::DROPPING) return {};
   // A backup may hold a rename as complete that the catalog then postpones.
   if (is_known && record.state() == config::CollectionRecord::RENAMING &&
       collections_.at(incarnation).backup.metadata().name() == record.rekeyed_metadata().name()) {
@@ -84,19 +88,15 @@ Status CatalogReplay::apply_collection(const config::CollectionChange& change, H
   *backup.mutable_metadata() = config::get_built_metadata(record);
   backup.set_is_balancing_disabled(record.is_balancing_disabled());
   *backup.mutable_zone_ranges() = record.zone_ranges();
-  if (is_known && (!has_new_map || !change.renamed_from().empty())) return {};
-  backup.clear_ranges();
-  if (!change.delta().has_metadata()) {
-    backup.add_ranges();
-    return {};
+  if (has_new_map && change.renamed_from().empty()) collection.bounds = {std::string()};
+  for (const routing::RangeRun& run : change.delta().runs()) {
+    for (int index = 0; index < run.shard_ids_size(); ++index) {
+      const routing::RangeView range = routing::get_range(run, index);
+      std::set<std::string>& bounds = collection.bounds;
+      bounds.erase(std::next(bounds.emplace(range.min).first),
+                   bounds.lower_bound(std::string(range.max)));
+    }
   }
-  ASSIGN_OR_RETURN(const routing::RoutingTable table,
-                   routing::RoutingTable::create(change.delta()));
-  table.visit_ranges(document::key_space_min, document::key_space_max,
-                     [&](const routing::RangeView& range) {
-                       backup.add_ranges()->set_min(std::string(range.min));
-                       return true;
-                     });
   return {};
 }
 

@@ -18,8 +18,10 @@ namespace waybill::backup {
 class CatalogReplay {
  public:
   struct Collection {
-    // Without files. Its ranges are those of the backup, or of a later creation or re-keying.
+    // Without files and ranges.
     CollectionBackup backup;
+    // The ranges' lower bounds.
+    std::set<std::string> bounds{std::string()};
     // When its shard key last changed, or zero.
     HybridTime rekey_time{};
   };

@@ -129,8 +129,14 @@ class RollForward : public std::enable_shared_from_this<RollForward> {
                         "or --collection; repeat that command, or empty the directory",
                         options_.output_directory, format_time(HybridTime{recorded.time()}));
     }
-    for (const CollectionBackup& backup : recorded.collections())
-      *outputs_.at(get_incarnation(backup)) = backup;
+    for (const CollectionBackup& backup : recorded.collections()) {
+      CollectionBackup& output = *outputs_.at(get_incarnation(backup));
+      *output.mutable_files() = backup.files();
+      // The record of an earlier release has other ranges, whose sizes only guide the restore.
+      if (std::ranges::equal(backup.ranges(), output.ranges(), {}, &RangeSummary::min,
+                             &RangeSummary::min))
+        *output.mutable_ranges() = backup.ranges();
+    }
     *manifest_.mutable_last_entry_times() = recorded.last_entry_times();
     progress_ = *std::move(record);
     return true;
@@ -228,7 +234,7 @@ class RollForward : public std::enable_shared_from_this<RollForward> {
         continue;
       if (base_.is_selection() && !is_in_base(incarnation)) continue;
       CollectionBackup& output = *manifest_.add_collections() = collection.backup;
-      for (RangeSummary& range : *output.mutable_ranges()) range.clear_document_bytes();
+      for (const std::string& bound : collection.bounds) output.add_ranges()->set_min(bound);
       outputs_[incarnation] = &output;
     }
     if (!manifest_.is_selection() || !outputs_.empty()) return {};
@@ -376,7 +382,7 @@ class RollForward : public std::enable_shared_from_this<RollForward> {
   Result<std::map<std::uint64_t, Part>> replay_partition(std::size_t index) const {
     std::map<std::uint64_t, DocumentReplay> replays;
     for (const auto& [incarnation, output] : outputs_) {
-      const auto& [backup, rekey_time] = catalog_.get_collections().at(incarnation);
+      const auto& [backup, bounds, rekey_time] = catalog_.get_collections().at(incarnation);
       ASSIGN_OR_RETURN(auto pattern, document::ShardKeyPattern::parse(
                                          document::DocumentView(backup.metadata().shard_key())));
       replays.try_emplace(incarnation, std::move(pattern), rekey_time);
@@ -397,12 +403,13 @@ class RollForward : public std::enable_shared_from_this<RollForward> {
 
   Result<Part> write_part(const std::map<std::string, std::string>& documents,
                           std::uint64_t incarnation, std::size_t index) const {
-    const auto& ranges = catalog_.get_collections().at(incarnation).backup.ranges();
+    const std::set<std::string>& bounds = catalog_.get_collections().at(incarnation).bounds;
+    auto next_bound = std::next(bounds.begin());
     Part part;
     std::vector<std::string_view> values;
     int range_index = 0;
     for (const auto& [key, document] : documents) {
-      while (range_index + 1 < ranges.size() && ranges[range_index + 1].min() <= key) ++range_index;
+      for (; next_bound != bounds.end() && *next_bound <= key; ++next_bound) ++range_index;
       part.bytes_by_range_index[range_index] += values.emplace_back(document).size();
     }
     part.file.set_name(

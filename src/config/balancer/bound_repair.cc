@@ -76,7 +76,7 @@ Task<> run_bound_repairs(const Context& context) {
     co_await sleep_for(context.runtime, retry_interval);
     if (!context.verifier.is_verified()) continue;
     bool has_found = false;
-    for (auto next = collections.begin(); next != collections.end();) {
+    for (auto next = collections.upper_bound(""); next != collections.end();) {
       const std::string name = next->first;
       has_found |= co_await repair_first_bound(context, name);
       next = collections.upper_bound(name);
