@@ -35,6 +35,10 @@ struct TransactionId {
   }
 
   std::string_view get_session_uuid() const { return std::string_view(session).substr(0, 16); }
+  // Empty without authentication.
+  std::string_view get_user_checksum() const {
+    return std::string_view(session).substr(get_session_uuid().size());
+  }
 
   HybridTime snapshot_time{};
   // A driver can start one number on two routers.

@@ -36,12 +36,6 @@ std::string compute_hmac(std::string_view key, std::string_view data) {
   return digest;
 }
 
-std::string compute_sha256(std::string_view data) {
-  std::string digest(SHA256_DIGEST_LENGTH, '\0');
-  CHECK(SHA256(as_input(data), data.size(), as_output(digest)) != nullptr);
-  return digest;
-}
-
 // Requires equal sizes.
 std::string compute_xor(std::string left, std::string_view right) {
   std::ranges::transform(left, right, left.begin(), std::bit_xor<char>());
@@ -106,6 +100,12 @@ std::string make_server_final(std::string_view server_key, std::string_view tran
 }
 
 }  // namespace
+
+std::string compute_sha256(std::string_view data) {
+  std::string digest(SHA256_DIGEST_LENGTH, '\0');
+  CHECK(SHA256(as_input(data), data.size(), as_output(digest)) != nullptr);
+  return digest;
+}
 
 Result<ScramCredential> derive_credential(std::string_view password, std::string_view salt,
                                           std::uint32_t iteration_count) {

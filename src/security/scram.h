@@ -23,6 +23,8 @@ Result<ScramCredential> derive_credential(std::string_view password, std::string
 // `user_name`. Using it for an unknown user hides which users exist.
 ScramCredential make_decoy_credential(std::string_view secret, std::string_view user_name);
 
+std::string compute_sha256(std::string_view data);
+
 // Compares in time that does not depend on the content.
 bool are_secrets_equal(std::string_view left, std::string_view right);
 

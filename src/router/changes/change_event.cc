@@ -9,6 +9,7 @@
 #include "query/path_values.h"
 #include "router/catalog/views.h"
 #include "router/read/query_plan.h"
+#include "security/scram.h"
 
 namespace waybill::router {
 namespace {
@@ -78,6 +79,7 @@ std::string build_change_event(const ChangeMerger::Item& item, ValueView current
     event.append_int64("txnNumber", id->number)
         .begin_document("lsid")
         .append_binary("id", id->get_session_uuid(), document::uuid_binary_subtype)
+        .append_binary("uid", security::compute_sha256(id->get_user_checksum()))
         .end_nested();
   }
   event.append_value("fullDocument", document);

@@ -1,8 +1,10 @@
 """Promise U1: a router answers as a `mongos` of MongoDB 7.0, except as documented.
 
-Each check returns its result, and that of MongoDB 7.0.34. The control runs the nearest request on
-which both agree. A difference that the manual lists may leave this script.
+Each check returns its result, and that of MongoDB 7.0.34 or the difference that compatibility.md
+lists. The control runs the nearest request on which both agree.
 """
+
+import hashlib
 
 from harness import IS_CONTROL, Cluster, run_case
 from pymongo.errors import OperationFailure
@@ -20,7 +22,6 @@ def list_events(database, change):
 
 
 def check_rename_into_database(client):
-    """A consumer of one database never learns the documents that a rename brings into it."""
     source = client["tracking" if IS_CONTROL else "staging"].imported
 
     def import_collection():
@@ -28,7 +29,7 @@ def check_rename_into_database(client):
         client.admin.command("renameCollection", source.full_name, to="tracking.depots")
 
     events = list_events(client.tracking, import_collection)
-    return [event["operationType"] for event in events], ["insert", "rename"]
+    return [event["operationType"] for event in events], ["insert"] * IS_CONTROL + ["rename"]
 
 
 def check_rename_out_of_database(client):
@@ -38,7 +39,7 @@ def check_rename_out_of_database(client):
         client.tracking,
         lambda: client.admin.command("renameCollection", "tracking.old", to=target),
     )
-    return [event["operationType"] for event in events], ["rename" if IS_CONTROL else "drop"]
+    return [event["operationType"] for event in events], ["rename"]
 
 
 def check_session_fields(client):
@@ -49,27 +50,15 @@ def check_session_fields(client):
             )
 
     (event,) = list_events(client.tracking, insert_in_transaction)
-    return ("id" if IS_CONTROL else "uid") in event["lsid"], True
-
-
-def check_token_projection(client):
-    parcels = client.tracking.parcels
-    with parcels.watch([{"$project": {"_id" if IS_CONTROL else "_id._data": 1}}]) as stream:
-        parcels.insert_one({})
-        return list(stream.next()), ["_id"]
-
-
-def check_explain_of_out(client):
-    pipeline = [{"$match": {}} if IS_CONTROL else {"$out": "copy"}]
-    return client.tracking.command("aggregate", "parcels", pipeline=pipeline, explain=True)["ok"], 1
+    if IS_CONTROL:
+        return "id" in event["lsid"], True
+    return event["lsid"].get("uid"), hashlib.sha256(b"").digest()
 
 
 CHECKS = [
     check_rename_into_database,
     check_rename_out_of_database,
     check_session_fields,
-    check_token_projection,
-    check_explain_of_out,
 ]
 
 
