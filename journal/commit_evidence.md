@@ -56,6 +56,18 @@ The window is 2 s while the config service has a primary that reaches the shard.
 An inode number or a creation time would reveal a copied directory, but not a block-level snapshot, and a copy of a current disk is a documented procedure. We did not use them.
 `docs/guarantees.md` states this as an assumption.
 
+Four such cases are expected failures on real processes. Each has a control run in which nothing is lost, and in which the set must resume.
+
+| Case in `tests/regressions/identity` | The control that no node can tell from it | What a fix would give up |
+|---|---|---|
+| `loss_without_witness.py old-disks` | A power cut just before the write | Resuming after a power cut, or writing while both a member and the config service are down |
+| `loss_without_witness.py erased-batch` | One lost disk and a power cut just before the write | The same. A second record of the last index would cost a second sync per batch, on the disk that has just lost one. |
+| `loss_without_witness.py memory` | [The primary's crash](limits_of_replication_promises.md#a-member-that-is-rolled-back-with-its-memory), after it has logged the write alone | Electing with two of three members |
+| `old_disks_lose_catalog_change.py` | A power cut of every node just before the command | Resuming after a power cut |
+
+The third also loses the write while a router or the config service knows of it, because an election by two members with valid markers asks nobody. Asking would make every failover
+wait for nodes that may be gone, and no shard could fail over during a config outage. Using only the evidence that happens to arrive within the election's 25 ms would promise nothing.
+
 ## The config service's own disks
 
 Its witnesses are the shards, which log the catalog's version and refute a catalog that lacks it. They did so within 100 ms, but after the acknowledgement. With the only shard stopped, a new user, a split and
@@ -68,6 +80,8 @@ Its witnesses are the shards, which log the catalog's version and refute a catal
 
 It costs one entry on one or two shards before the reply, and a catalog command now fails with code 262 while no shard answers, or only one of three or more. The change is stored all the same. A command that finds
 nothing to change waits too, because it may be the repeat of one that failed in this way. The balancer's switch, which had no version, now has one.
+
+The shards can be on old disks too, as when all volumes are restored from one snapshot. A router that kept running then still knows more, so it is a [second witness](bugs/old_disks_lost_catalog_change.md).
 
 A new shard is no witness of its own addition, since the old catalog would not ask it. For the first shard that leaves none, so a catalog without shards first listened for 2 s to the reports that the owners of ranges
 send anyway. That missed a shard without a collection, a shard that was down, and the users of a cluster without a shard. Such a catalog now waits for `accept-loss config` after a reboot of the majority. Only a deployment that reboots between

@@ -200,6 +200,7 @@ archive's end. That run's logs were not kept, and ten more runs had no such gap.
 write-back and was then elected. A script then reproduced the gap: that member is the primary, the lagging member rebuilds from it, and the
 archiver is behind. With the third member down, the archiver logs `archive_gap`; with it up, there is no gap. Waiting for a member that is
 down could lose more than it saves, so the system is unchanged, and only that test accepts the refusal.
+Since commit 4c0abbd9 the archiver does wait. `tests/regressions/streams/archiver_waits_for_only_intact_log.py` repeats this sequence, and accepts no gap.
 
 The totals that the manual had are of b405fa6, in four sequences of tests that repeated for 24 minutes:
 

@@ -73,13 +73,20 @@ Error make_no_loss_error(const std::string& set_name) {
 
 Status accept_empty_catalog(const ClusterArguments& arguments, Administrator& administrator) {
   RETURN_IF_ERROR(administrator.accept_empty_catalog(/*is_check=*/true));
+  ASSIGN_OR_RETURN(
+      const messages::ListShardsReply list,
+      administrator.get_runtime().run_task(administrator.get_observer().list_shards()));
+  const bool is_empty = list.shards().empty();
   RETURN_IF_ERROR(confirm_action(
-      arguments,
-      "The config service has restarted with a catalog that lists no shard. If its disks are old, "
-      "every user and shard that was added since is given up. If they are current, nothing is "
-      "lost."));
+      arguments, is_empty ? "The config service has restarted with a catalog that lists no shard. "
+                            "If its disks are old, "
+                            "every user and shard that was added since is given up. If they are "
+                            "current, nothing is "
+                            "lost."
+                          : "The config service has restarted on old disks. The later changes of "
+                            "users, collections, ranges and zones are given up."));
   RETURN_IF_ERROR(administrator.accept_empty_catalog(/*is_check=*/false));
-  fmt::print("The config service accepts addShard.\n");
+  fmt::print("The config service {}.\n", is_empty ? "accepts addShard" : "serves its catalog");
   return {};
 }
 

@@ -59,7 +59,7 @@ struct ConfigServer::Components {
             runtime, options, client, log.get_catalog(),
             [this] { return log.get_replica().get_replica_set().id(); },
             std::bind_front(&CatalogVerifier::wait_for_shard, &verifier)),
-        context{runtime, options, log, log.get_catalog(), shards, verifier, claim_reports},
+        context{runtime, options, log, log.get_catalog(), shards, verifier, claim_reports, witness},
         verifier(context),
         claim_reports(context, server),
         reads(context, server),

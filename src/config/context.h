@@ -8,6 +8,7 @@ namespace waybill::config {
 
 class CatalogVerifier;
 class ClaimReports;
+class CommitWitness;
 
 // What the parts of one config member share. Everything here outlives them.
 struct Context {
@@ -18,6 +19,7 @@ struct Context {
   ShardConnections& shards;
   CatalogVerifier& verifier;
   const ClaimReports& claim_reports;
+  CommitWitness& witness;
 
   // For the primary's own tasks, which a step-down cancels: commits one change of `planner`, and
   // retries while a leadership transfer refuses it. The planner must not fail.

@@ -75,6 +75,8 @@ struct Services {
 
   rpc::Client rpc_client;
   replication::ReplicaSetClient config_client;
+  // Covers every catalog command that this router has acknowledged.
+  replication::CommitEvidence config_commit_evidence;
   routing::RoutingCache routing_cache;
   ShardDirectory shards;
   HealthMonitor health_monitor;

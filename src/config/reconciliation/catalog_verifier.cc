@@ -5,6 +5,7 @@
 #include "config/commands/cluster_plans.h"
 #include "config/commands/rename_plans.h"
 #include "config/reconciliation/claim_reports.h"
+#include "config/topology/commit_witness.h"
 #include "config/topology/shard_registration.h"
 #include "config/topology/user_replication.h"
 #include "messages/shard_methods.h"
@@ -96,7 +97,8 @@ Task<Status> CatalogVerifier::wait_until_verified(MonotonicTime deadline, bool i
   while (true) {
     CO_RETURN_IF_ERROR(context_.log.get_replica().check_primary());
     CO_RETURN_IF_ERROR(check_catalog());
-    if (is_verified() || (is_for_users && has_timed_out_ && !is_refuted_)) co_return Status();
+    if (is_verified() || (is_for_users && has_timed_out_ && !is_refuted_ && !awaits_consent_))
+      co_return Status();
     if (!co_await changed_.wait(deadline)) break;
   }
   co_return make_verification_timeout();
@@ -108,6 +110,11 @@ Status CatalogVerifier::check_verification_progress() const {
 }
 
 Error CatalogVerifier::make_verification_timeout() const {
+  if (awaits_consent() && !context_.catalog.shards.empty()) {
+    return make_stalled_timeout(
+        "the config service and its shards lack a catalog change that a router has acknowledged. "
+        "Put the current data directories back, or run 'waybill cluster accept-loss config'");
+  }
   if (awaits_consent()) {
     return make_stalled_timeout(
         "the config service may have lost changes, and lists no shard that could confirm its "
@@ -352,6 +359,11 @@ Task<> CatalogVerifier::run_verification() {
       break;
     co_await changed_.wait(deadline);
   }
+  // The shards may be on old disks too.
+  if (!catalog.shards.empty())
+    awaits_consent_ = co_await context_.witness.has_lost_command(catalog.cluster.verified_term());
+  while (awaits_consent_) co_await changed_.wait();
+  if (is_refuted_) co_return;
   is_verified_ = true;
   changed_.notify_all();
   co_await context_.commit_until_done([&]() -> Plan {

@@ -15,7 +15,8 @@ namespace waybill::config {
 // a shard gets no other request until it has accepted the history. A version has no effect on a
 // shard, and is not acknowledged, until a quorum has logged it. After an election that may have
 // lost entries, clients wait until the shards that have accepted the history intersect every such
-// quorum. A catalog without shards has no such witness, and waits for an operator.
+// quorum. A catalog without shards has no such witness, and waits for an operator. So does one
+// that the shards confirm, but that lacks a command which a running router has acknowledged.
 //
 // An old catalog asks the shards that it lists. So after a shard was added or removed, a quorum of
 // the former list must log that change too, before it or a later version counts as logged.
@@ -37,7 +38,7 @@ class CatalogVerifier {
   // Fails if the verification has outlasted its timeouts for lack of a quorum.
   Status check_verification_progress() const;
   bool is_verified() const { return is_verified_ && !is_refuted_; }
-  // True while the catalog lists no shard that could confirm it.
+  // True while the catalog lists no shard that could confirm it, or a router contradicts it.
   bool awaits_consent() const { return awaits_consent_ && !is_refuted_; }
   void accept_empty_catalog();
   // Ends the wait for a shard whose data is lost.

@@ -86,10 +86,13 @@ Task<Result<ClusterDescription>> initialize_cluster(
 Task<Result<ClusterDescription>> accept_empty_catalog(
     const Context& context, const messages::AcceptEmptyCatalogRequest& request) {
   CO_RETURN_IF_ERROR(context.log.get_replica().check_primary());
-  if (context.verifier.awaits_consent()) co_await context.claim_reports.wait_for_reports();
+  const bool is_empty = context.catalog.shards.empty();
+  if (context.verifier.awaits_consent() && is_empty)
+    co_await context.claim_reports.wait_for_reports();
   CO_RETURN_IF_ERROR(co_await context.log.prepare_linearizable_read(get_step_deadline(context)));
   CO_RETURN_IF_ERROR(context.verifier.check_catalog());
-  if (!context.verifier.awaits_consent() || context.claim_reports.find_claimed_shard())
+  if (!context.verifier.awaits_consent() ||
+      (is_empty && context.claim_reports.find_claimed_shard()))
     co_return make_error(ErrorCode::illegal_operation,
                          "config has a primary, and no loss to accept");
   if (!request.is_check()) context.verifier.accept_empty_catalog();

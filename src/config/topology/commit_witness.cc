@@ -41,6 +41,23 @@ Task<Result<CommitEvidence>> CommitWitness::read_evidence(
   co_return found == evidence_.end() ? CommitEvidence() : found->second;
 }
 
+Task<bool> CommitWitness::has_lost_command(std::uint64_t verified_term) {
+  const replication::ReplicaSet members = context_.log.get_replica().get_replica_set();
+  const std::uint64_t accepted_term = std::max(verified_term, members.lossy_term());
+  if (members.recoveries().empty() || members.recoveries().rbegin()->term() <= accepted_term)
+    co_return false;
+  co_await router_poll_.wait_for_load(no_deadline);
+  for (const auto& [term, index] : own_indexes_) {
+    const auto recovery =
+        std::ranges::upper_bound(members.recoveries(), term, {}, &replication::Recovery::term);
+    if (recovery != members.recoveries().end() && recovery->term() > accepted_term &&
+        std::pair(recovery->last_term(), recovery->last_index()) < std::pair(term, index)) {
+      co_return true;
+    }
+  }
+  co_return false;
+}
+
 Task<Status> CommitWitness::poll_routers() {
   co_await sleep_until(context_.runtime, start_time_ + subscription_timeout);
   messages::BroadcastRequest request;
@@ -51,7 +68,10 @@ Task<Status> CommitWitness::poll_routers() {
   for (const messages::RouterAnswer& answer : reply.answers()) {
     for (const std::string& bytes : answer.documents()) {
       CommitEvidence evidence;
-      if (evidence.ParseFromString(bytes)) observe_evidence(evidence);
+      if (!evidence.ParseFromString(bytes)) continue;
+      observe_evidence(evidence);
+      if (evidence.set_id() != context_.log.get_replica().get_replica_set().id()) continue;
+      own_indexes_[evidence.term()] = std::max(own_indexes_[evidence.term()], evidence.index());
     }
     co_await yield_if_needed(context_.runtime);
   }

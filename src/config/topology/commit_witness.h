@@ -18,6 +18,9 @@ class CommitWitness {
 
   // Polls the shards and logs their bounds. Runs on the primary and never returns.
   Task<> run_recording();
+  // True if a running router has acknowledged a catalog command that a recovery after
+  // `verified_term` has lost without an operator's consent.
+  Task<bool> has_lost_command(std::uint64_t verified_term);
 
  private:
   Task<Result<replication::CommitEvidence>> read_evidence(
@@ -35,6 +38,8 @@ class CommitWitness {
   MonotonicTime start_time_;
   // By set_id.
   std::map<std::uint64_t, replication::CommitEvidence> evidence_;
+  // Of the config service itself, by term. A router's later term must not hide another's loss.
+  std::map<std::uint64_t, replication::LogIndex> own_indexes_;
   CoalescedLoad router_poll_;
 };
 

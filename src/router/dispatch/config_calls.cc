@@ -1,14 +1,35 @@
 #include "router/dispatch/config_calls.h"
 
+#include "replication/core/commit_evidence.h"
+#include "replication/methods.h"
+
 namespace waybill::router {
 
 namespace methods = messages::config_methods;
+
+namespace {
+
+// Makes this router a witness against config members and shards that all return on old disks.
+Task<> record_config_commits(Context& context) {
+  Services& services = context.services;
+  const replication::Empty request;
+  const Result<replication::MemberStatus> status =
+      co_await services.config_client.call_primary_idempotent(
+          replication::get_status_method, request,
+          std::min(context.get_deadline(),
+                   services.runtime.get_deadline_after(services.options.config_attempt_timeout)));
+  if (status.ok() && !status->primary_name().empty())
+    replication::merge_evidence(services.config_commit_evidence, status->commit_evidence());
+}
+
+}  // namespace
 
 Task<Status> run_catalog_command(Context& context, Task<Status> (*handler)(Context&)) {
   // A command without a change still revokes all earlier tickets.
   const messages::ConfigureBalancerRequest status_request;
   CO_RETURN_IF_ERROR(co_await call_config(context, methods::configure_balancer, status_request));
   Status status = co_await handler(context);
+  if (status.ok()) co_await record_config_commits(context);
   // The failed request may have followed one that changed the catalog, so no driver may repeat it.
   if (!status.ok() && is_internal_code(status.error().code)) status.error().outcome_unknown = true;
   co_return status;

@@ -238,7 +238,11 @@ std::vector<std::string> execute_instruction(Services& services,
   if (instruction.has_list_operations()) {
     return list_operations(services, instruction.list_operations());
   }
-  if (instruction.has_list_commit_evidence()) return services.shards.list_commit_evidence();
+  if (instruction.has_list_commit_evidence()) {
+    std::vector<std::string> messages = services.shards.list_commit_evidence();
+    messages.push_back(services.config_commit_evidence.SerializeAsString());
+    return messages;
+  }
   if (instruction.has_kill_sessions()) kill_sessions(services, instruction.kill_sessions(), caller);
   kill_operation(services, instruction.kill_operation());
   for (const std::string& session_id : instruction.refresh_sessions().session_ids()) {
