@@ -16,6 +16,7 @@ void AgreedClock::record_round(std::vector<Offset> offsets, Offset hybrid_offset
     offset_ = median;
     hybrid_offset_ = std::max(median, hybrid_offset);
     confirming_round_ = finished_round_;
+    agreement_time_ = round_start_time_;
   }
   last_median_ = median;
 }

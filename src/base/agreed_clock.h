@@ -22,6 +22,9 @@ class AgreedClock {
   // The most by which the agreed times of two nodes differ if both are right.
   static constexpr Duration max_difference = 2 * tolerance;
 
+  // Between rounds, the monotonic clock carries the agreed time.
+  static constexpr Duration round_interval = 5s;
+
   static Offset get_offset(WallTime wall_time, MonotonicTime monotonic_time) {
     return wall_time.time_since_epoch() - monotonic_time.time_since_epoch();
   }
@@ -34,10 +37,15 @@ class AgreedClock {
   void require_agreement() { requires_agreement_ = true; }
 
   // Rounds are numbered from 1, and do not overlap. Call this before a round's first reading.
-  void begin_round() { ++started_round_; }
+  void begin_round(MonotonicTime now) {
+    ++started_round_;
+    round_start_time_ = now;
+  }
   // Takes one round of readings, at most one per host. `hybrid_offset` is
   // that of this node's hybrid clock.
   void record_round(std::vector<Offset> offsets, Offset hybrid_offset = {});
+  // A peer's time agreed with this node's at `time`.
+  void record_peer_agreement(MonotonicTime time) { agreement_time_ = time; }
   // Ends is_pending, also for a round of one reading.
   void record_peer_reading() { has_peer_reading_ = true; }
 
@@ -58,6 +66,16 @@ class AgreedClock {
 
   // False until a round has found an agreement.
   bool is_confirmed() const { return offset_ || !requires_agreement_; }
+  // True if another host has agreed with this node's time within about one round_interval. A jump
+  // of the monotonic clock, which moves the agreed time, therefore makes it false.
+  bool is_current(MonotonicTime now) const {
+    if (!requires_agreement_) return true;
+    return offset_ && now <= agreement_time_ + round_interval + max_difference;
+  }
+  // True if the last round's result differs from the agreed time, and from `host_offset` too.
+  bool is_outvoted(Offset host_offset) const {
+    return offset_ && !are_close(last_median_, *offset_) && !are_close(last_median_, host_offset);
+  }
   // True until a round has included another host's clock, whether or not they agreed.
   bool is_pending() const { return requires_agreement_ && !has_peer_reading_; }
 
@@ -79,6 +97,8 @@ class AgreedClock {
   Offset last_median_{};
   // At the last confirming round, and at least offset_. Cluster time may lead the wall clocks.
   Offset hybrid_offset_{};
+  MonotonicTime round_start_time_;
+  MonotonicTime agreement_time_ = MonotonicTime::min();
   std::uint64_t requested_round_ = 0;
   std::uint64_t started_round_ = 0;
   std::uint64_t finished_round_ = 0;

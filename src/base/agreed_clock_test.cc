@@ -13,7 +13,7 @@ class AgreedClockTest : public testing::Test {
 
   void record_errors(std::vector<Duration> errors) {
     for (Duration& error : errors) error += true_offset;
-    clock_.begin_round();
+    clock_.begin_round(MonotonicTime());
     clock_.record_round(std::move(errors));
   }
 
@@ -67,6 +67,14 @@ TEST_F(AgreedClockTest, RequestedRoundConfirmsOnlyTheTimeThatItAdopts) {
   EXPECT_LT(clock_.get_confirming_round(), round);
   record_errors({0s, 1h, 1h});
   EXPECT_GT(clock_.get_confirming_round(), round);
+}
+
+TEST_F(AgreedClockTest, TimeIsNotCurrentAfterAJumpUntilAPeerAgrees) {
+  record_errors({0s, 0s, 0s});
+  EXPECT_TRUE(clock_.is_current(MonotonicTime(AgreedClock::round_interval)));
+  EXPECT_FALSE(clock_.is_current(MonotonicTime(2h)));
+  clock_.record_peer_agreement(MonotonicTime(2h));
+  EXPECT_TRUE(clock_.is_current(MonotonicTime(2h)));
 }
 
 TEST_F(AgreedClockTest, GossipRevealsStoppedClocksAlsoIfClusterTimeLeads) {

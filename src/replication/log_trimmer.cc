@@ -64,7 +64,9 @@ class LogTrimmer {
   LogIndex find_expired_index() const {
     Runtime& runtime = context_.runtime;
     const WallTime start_time = runtime.get_wall_time() - context_.options.log_retention;
-    if (!runtime.get_agreed_clock().is_confirmed() || start_time < WallTime()) return 0;
+    if (!runtime.get_agreed_clock().is_current(runtime.get_monotonic_time()) ||
+        start_time < WallTime())
+      return 0;
     return logs_.get_active_log()->find_index_before(make_hybrid_time(start_time));
   }
 

@@ -18,6 +18,7 @@
 
 namespace waybill {
 
+class ClockChecks;
 class Executor;
 class FileSystem;
 class Network;
@@ -67,10 +68,20 @@ class Runtime : public WorkClock {
   WallTime get_wall_time() {
     return agreed_clock_.correct_time(read_host_clock(), get_monotonic_time());
   }
+  // get_wall_time minus the monotonic time.
+  AgreedClock::Offset get_wall_offset() {
+    return AgreedClock::get_offset(get_wall_time(), get_monotonic_time());
+  }
   // Returns a time greater than every hybrid time that this node has generated or observed.
   HybridTime generate_hybrid_time() {
-    return hybrid_clock_.generate_time(agreed_clock_.is_confirmed() ? get_wall_time() : WallTime());
+    const WallTime host_time = read_host_clock();
+    const MonotonicTime now = get_monotonic_time();
+    return hybrid_clock_.generate_time(
+        agreed_clock_.is_current(now) ? agreed_clock_.correct_time(host_time, now) : WallTime());
   }
+  // Null except on a member whose clock monitor runs.
+  const std::shared_ptr<ClockChecks>& get_clock_checks() const { return clock_checks_; }
+  void set_clock_checks(std::shared_ptr<ClockChecks> checks) { clock_checks_ = std::move(checks); }
 
   AgreedClock& get_agreed_clock() { return agreed_clock_; }
   Scheduler& get_scheduler() { return scheduler_; }
@@ -104,6 +115,7 @@ class Runtime : public WorkClock {
   Pacer pacer_;
   IntrusiveList<DelayGauge> delay_gauges_;
   AgreedClock agreed_clock_;
+  std::shared_ptr<ClockChecks> clock_checks_;
   HybridClock hybrid_clock_;
   MetricsRegistry metrics_;
   Logger logger_;

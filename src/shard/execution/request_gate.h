@@ -42,9 +42,9 @@ class RequestGate {
 
   template <typename Request>
   Step<Status> check_time(const Request& request) {
-    Runtime& runtime = context_.runtime;
-    if (!may_use_time(request) || is_time_agreed(runtime, request.header())) return Status();
-    return confirm_time(runtime, request.header(), find_time_uses(request));
+    const TimeUses uses = may_use_time(request) ? find_time_uses(request) : TimeUses();
+    if (!uses.has_now && !uses.has_current_date) return Status();
+    return confirm_time(context_.runtime, request.header(), uses);
   }
 
   LogContext& context_;

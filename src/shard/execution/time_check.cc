@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "document/bson.h"
+#include "runtime/clock_checks.h"
 #include "runtime/clock_verification.h"
 
 namespace waybill::shard {
@@ -80,13 +81,6 @@ bool may_use_time(const messages::WriteRequest& request) {
          !document::DocumentView(statement.document()).get("$currentDate").is_missing();
 }
 
-bool is_time_agreed(Runtime& runtime, const RequestHeader& header) {
-  // The router may share this host, and have been paused with it.
-  return agrees_with_router(runtime, header) &&
-         !runtime.get_agreed_clock().is_overtaken(runtime.get_hybrid_clock().get_time(),
-                                                  runtime.get_monotonic_time());
-}
-
 Task<Status> confirm_time(Runtime& runtime, const RequestHeader& header, TimeUses uses) {
   const bool has_router_time = header.router_time_ms() != 0;
   const bool is_router_verified = header.router_clock() == RequestHeader::CLOCK_VERIFIED;
@@ -98,12 +92,19 @@ Task<Status> confirm_time(Runtime& runtime, const RequestHeader& header, TimeUse
   const auto is_now_confirmed = [&](Duration age) {
     return !uses.has_now || !has_router_time || agrees_with_router(runtime, header, age, max_delay);
   };
-  if (!uses.has_current_date && (!uses.has_now || (is_router_verified && is_now_confirmed({})))) {
-    co_return Status();
-  }
+  if (!uses.has_current_date && is_router_verified && is_now_confirmed({})) co_return Status();
   const MonotonicTime deadline = header.timeout_ms() == 0
                                      ? get_request_deadline(runtime)
                                      : arrival_time + header.timeout_ms() * 1ms;
+  // The router may share this host, and have been paused with it.
+  if (agrees_with_router(runtime, header)) {
+    const Duration offset = runtime.get_wall_offset();
+    // A round may correct the time meanwhile, which the peer then agrees with.
+    if (co_await check_time_with_peer(runtime, deadline) &&
+        std::chrono::abs(runtime.get_wall_offset() - offset) <= AgreedClock::tolerance) {
+      co_return Status();
+    }
+  }
   const bool is_verified = co_await verify_agreed_clock(runtime, deadline);
   const Duration age = runtime.get_monotonic_time() - arrival_time;
   // Without a verification, two times that agree may be those of one host that was paused.

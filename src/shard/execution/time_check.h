@@ -1,8 +1,8 @@
 #pragma once
 
 // A node cannot notice by itself that its clocks are wrong or have stopped. So a request uses the
-// router's time ($$NOW) or this member's ($currentDate) only if the other node's time agrees with
-// it, or if readings of peers' clocks have confirmed it since the command began.
+// router's time ($$NOW) or this member's ($currentDate) only if another host has confirmed
+// it since the command began.
 
 #include "base/result.h"
 #include "messages/shard.pb.h"
@@ -23,7 +23,7 @@ TimeUses find_time_uses(const messages::LocateRequest& request);
 TimeUses find_time_uses(const messages::WriteRequest& request);
 
 // False if the request certainly uses no time. For a point request, that is cheaper to tell than
-// is_time_agreed.
+// find_time_uses.
 inline bool may_use_time(const messages::GetRequest& request) {
   return !request.filter().empty() || !request.projection().empty() ||
          !request.let_variables().empty();
@@ -31,11 +31,8 @@ inline bool may_use_time(const messages::GetRequest& request) {
 bool may_use_time(const messages::WriteRequest& request);
 inline bool may_use_time(const auto& /*request*/) { return true; }
 
-// True if a request that has just arrived with `header` may use either time.
-bool is_time_agreed(Runtime& runtime, const messages::RequestHeader& header);
-
-// For the other requests. Fails, usually with clock_unconfirmed, unless the times in `uses` are
-// confirmed.
+// For a request that has just arrived with `header`. Fails, usually with clock_unconfirmed, unless
+// the times in `uses` are confirmed.
 Task<Status> confirm_time(Runtime& runtime, const messages::RequestHeader& header, TimeUses uses);
 
 }  // namespace waybill::shard

@@ -61,7 +61,7 @@ TEST_F(TimeCheckTest, VerifiedTimeOfTheRouterYieldsToThatOfTheShard) {
   const AgreedClock::Offset offset = AgreedClock::get_offset(
       shards_[0]->get_runtime().get_wall_time(), shards_[0]->get_runtime().get_monotonic_time());
   clock.set_request_listener([&] {
-    clock.begin_round();
+    clock.begin_round(MonotonicTime());
     clock.record_round({offset, offset});
   });
   EXPECT_EQ(send_from_router(make_deletion_by_time(), -1h, RequestHeader::CLOCK_VERIFIED),

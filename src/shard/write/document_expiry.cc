@@ -1,6 +1,7 @@
 #include "shard/write/document_expiry.h"
 
 #include "messages/query_context.h"
+#include "runtime/clock_checks.h"
 #include "shard/write/document_writer.h"
 #include "shard/write/match_batch.h"
 
@@ -67,8 +68,8 @@ Task<Status> run_pass(LogContext& context, DocumentWriter& document_writer,
   co_return Status();
 }
 
-std::vector<ExpiryPass> plan_passes(const LogContext& context) {
-  const std::int64_t now_ms = to_milliseconds(context.runtime.get_wall_time().time_since_epoch());
+std::vector<ExpiryPass> plan_passes(const LogContext& context, WallTime now) {
+  const std::int64_t now_ms = to_milliseconds(now.time_since_epoch());
   std::vector<ExpiryPass> passes;
   for (const auto& [incarnation, collection] : context.catalog.get_collections()) {
     // A config service of an earlier release does not suspend the expiry of a building index.
@@ -82,13 +83,23 @@ std::vector<ExpiryPass> plan_passes(const LogContext& context) {
   return passes;
 }
 
+// Returns no pass unless another host agrees with the time.
+Task<std::vector<ExpiryPass>> plan_checked_passes(const LogContext& context) {
+  Runtime& runtime = context.runtime;
+  const WallTime start_time = runtime.get_wall_time();
+  if (!runtime.get_agreed_clock().is_confirmed() || plan_passes(context, start_time).empty())
+    co_return {};
+  if (!co_await check_time_with_peer(runtime, no_deadline)) co_return {};
+  // The time may have been corrected before the check's reading, or have jumped after it.
+  co_return plan_passes(context, std::min(start_time, runtime.get_wall_time()));
+}
+
 }  // namespace
 
 Task<> run_document_expiry(LogContext& context, DocumentWriter& document_writer) {
   while (true) {
     co_await sleep_for(context.runtime, context.options.document_expiry_interval);
-    if (!context.runtime.get_agreed_clock().is_confirmed()) continue;
-    const std::vector<ExpiryPass> passes = plan_passes(context);
+    const std::vector<ExpiryPass> passes = co_await plan_checked_passes(context);
     for (const ExpiryPass& pass : passes) {
       const Status status = co_await run_pass(context, document_writer, pass);
       if (!status.ok()) {
