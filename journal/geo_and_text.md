@@ -5,11 +5,21 @@
 | Option | Assessment |
 |---|---|
 | S2, which MongoDB uses | Debian has it only as a shared library, which needs shared Abseil and libstdc++ beside the static copies in the binary. Not built. |
-| Our own predicates on unit vectors | Containment of polygons with holes is where such code goes wrong. Not built. |
-| **Boost.Geometry's spherical algorithms** | Chosen. Boost's headers were a dependency already. It has no cells, so the index has its own. |
+| Boost.Geometry's spherical algorithms | Release 0.3.0. Wrong for edges below 20 cm, for a vertex within a centimeter of an edge, and for wide shapes, even after rotating them to the equator. Its validation takes quadratic time, and `covered_by` quadratic memory. |
+| Boost's planar algorithms after a gnomonic projection | The projection rounds, and holds less than a hemisphere. Not built. |
+| **Our own relations on one exact predicate** | Chosen. Every decision is the sign of a determinant, in doubles if their error allows and else in Boost.Multiprecision's integers. |
 
-Boost was trusted too far at first. Against MongoDB, 4,000 regions away from the poles all agreed, but about 1.5% of 2,000 around a pole did not, even for a point in a polygon.
-A shape that spans more than 45 degrees of longitude is now rotated to the equator first, together with the shape that it is compared with. Since then all 6,000 agree.
+- A point is (cos x, sin x, tan y) and no unit vector. The points of a meridian then stay exactly on one great circle, so a point on the side of a rectangle is inside without a tolerance.
+- Degenerate contacts are decided by the corner at which they occur, not perturbed as in S2, because a polygon includes its boundary.
+- Validation is a sweep around a point that is drawn from a hash of the vertices, so that no input is degenerate for it. A star of 32,000 vertices takes 40 ms. A tree of boxes would be quadratic for that star.
+- Relations do use such a tree, and charge each visit. That star within itself exceeds the limit of comparisons; a circle of as many vertices takes 15 ms.
+- The stored cells still come from Boost's envelopes and its test for an enclosed pole. With the exact test, 334 of 1.5 million random shapes got other cells, so their entries could no longer have been removed.
+
+| Check | Result |
+|---|---|
+| The same code with planar directions, against Boost's planar algorithms on small integer grids: 6 million polygons, 1.2 million pairs | Differed in 7 polygons with nested holes that touch, and for lines in a hole that end where it touches the first ring. Boost was wrong in each one that was read. |
+| 1.5 million shapes from 0.1 mm to beyond a hemisphere, also at the poles and the 180th meridian | The cells of 0.3.0 for each one that it accepts. No sampled point of a shape was outside its cells. |
+| MongoDB 7.0.34, 96 seeds of 140 shapes at eight scales | No difference. The first version of the test found that MongoDB lets a line leave a polygon by 0.6 mm. |
 
 ## Derived keys
 

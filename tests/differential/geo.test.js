@@ -34,11 +34,10 @@ const toRadians = (degrees) => (degrees * Math.PI) / 180;
 function movePoint([longitude, latitude], bearing, degrees) {
   const [from, distance] = [latitude, degrees].map(toRadians);
   const { sin, cos } = Math;
-  const to = Math.asin(sin(from) * cos(distance) + cos(from) * sin(distance) * cos(bearing));
-  const turn = Math.atan2(
-    sin(bearing) * sin(distance) * cos(from),
-    cos(distance) - sin(from) * sin(to),
-  );
+  const x = cos(from) * cos(distance) - sin(from) * sin(distance) * cos(bearing);
+  const y = sin(distance) * sin(bearing);
+  const z = sin(from) * cos(distance) + cos(from) * sin(distance) * cos(bearing);
+  const [to, turn] = [Math.atan2(z, Math.hypot(x, y)), Math.atan2(y, x)];
   return [((longitude + (turn * 180) / Math.PI + 540) % 360) - 180, (to * 180) / Math.PI];
 }
 
@@ -207,6 +206,91 @@ test('regions and distances select the same documents, with and without an index
     }
     await checkRegions(collections, shapes);
     await checkDistances(collections, shapes);
+  }
+});
+
+/** Returns the point at `fraction` of an edge, moved sideways by `offset` times its length. */
+function findPointNearEdge(start, end, fraction, offset) {
+  const [from, to] = [start, end].map((position) => {
+    const [x, y] = position.map(toRadians);
+    return [Math.cos(y) * Math.cos(x), Math.cos(y) * Math.sin(x), Math.sin(y)];
+  });
+  const [x, y, z] = from.map((value, axis) => {
+    const [next, last] = [(axis + 1) % 3, (axis + 2) % 3];
+    const normal = from[next] * to[last] - from[last] * to[next];
+    return value + fraction * (to[axis] - value) + offset * normal;
+  });
+  return [Math.atan2(y, x), Math.atan2(z, Math.hypot(x, y))].map(
+    (angle) => (angle * 180) / Math.PI,
+  );
+}
+
+// Without points, for which MongoDB has a tolerance of about a centimeter.
+test('lines and polygons are related alike from millimeters to hemispheres', async () => {
+  const sizes = [1e-7, 1e-6, 1e-5, 1e-3, 0.1, 10, 60, 85];
+  for (let seed = 0; seed < seedCount; seed++) {
+    const shapes = new Shapes(seed + Math.floor(seed / sizes.length));
+    shapes.degrees = sizes[seed % sizes.length];
+    const { random } = shapes;
+    const polygons = Array.from({ length: 40 }, shapes.generateRings);
+    const generateNearVertex = () => {
+      const ring = random.choose(random.choose(polygons));
+      const index = random.drawInteger(ring.length - 1);
+      // At least a few hundred times the rounding error.
+      const offset = Math.max(10 ** -random.drawInteger(9), 1e-10 / shapes.degrees);
+      const fraction = 0.1 + 0.8 * shapes.drawFraction();
+      return findPointNearEdge(
+        ring[index],
+        ring[index + 1],
+        fraction,
+        random.choose([offset, -offset]),
+      );
+    };
+    const generateVertex = () => random.callOne(generateNearVertex, shapes.generatePosition);
+    const generateRing = () => {
+      const ring = random.repeat(3, 4, generateVertex);
+      return [...ring, ring[0]];
+    };
+    const geometries = [...polygons, ...Array.from({ length: 40 }, () => [generateRing()])].map(
+      (coordinates) => ({ type: 'Polygon', coordinates }),
+    );
+    // MongoDB lets a line leave a polygon by 0.6 mm, so $geoWithin omits the close lines.
+    const lines = Array.from({ length: 20 }, shapes.generateLine);
+    const withinCount = geometries.length + (shapes.degrees >= 1e-3 ? lines.length : 0);
+    lines.push(...Array.from({ length: 40 }, () => random.repeat(2, 3, generateVertex)));
+    geometries.push(...lines.map((coordinates) => ({ type: 'LineString', coordinates })));
+
+    const collections = getCollections(`scale${seed}`);
+    await compareResults(collections, { seed }, async (collection) => {
+      await collection.createIndex({ place: '2dsphere' });
+      const documents = geometries.map((place, _id) => ({ _id, place }));
+      await collection
+        .insertMany(documents, { ordered: false })
+        .catch((error) => assert.equal(error.code, 16755));
+      return collection.distinct('_id');
+    });
+    const matchCounts = { $geoWithin: 0, $geoIntersects: 0 };
+    for (const [index, $geometry] of geometries.entries()) {
+      for (const operator of index < 80 ? Object.keys(matchCounts) : ['$geoIntersects']) {
+        const $lt = operator === '$geoWithin' ? withinCount : geometries.length;
+        const filter = { place: { [operator]: { $geometry } }, _id: { $ne: index, $lt } };
+        const ids = await compareResults(collections, { seed, filter }, (collection, isReference) =>
+          collection
+            .find(filter, {
+              hint: isReference ? '_id_' : 'place_2dsphere',
+              sort: { _id: 1 },
+              projection: { _id: 1 },
+            })
+            .map(({ _id }) => _id)
+            .toArray(),
+        );
+        matchCounts[operator] += ids.length ?? 0;
+      }
+    }
+    assert.ok(
+      matchCounts.$geoWithin > 20 && matchCounts.$geoIntersects > 500,
+      inspect(matchCounts),
+    );
   }
 });
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <array>
 
-#include "query/geo/sphere.h"
+#include "query/geo/stored_boxes.h"
 
 namespace waybill::query::geo {
 namespace {
@@ -70,8 +70,7 @@ std::vector<std::int64_t> list_cells(const Geometry& geometry) {
   const auto add_cell = [&](std::int64_t cell) { cells.push_back(cell); };
   for (const Point point : geometry.points) visit_cells({point, point}, max_level, add_cell);
   if (geometry.is_point()) return cells;
-  for (const Box& box :
-       enclose_geometry({.lines = geometry.lines, .polygons = geometry.polygons})) {
+  for (const Box& box : list_stored_boxes(geometry)) {
     const int level = std::min(find_level(box, stored_side_count), max_shape_level);
     visit_cells(box, level - level % level_step, add_cell);
   }

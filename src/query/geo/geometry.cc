@@ -4,15 +4,15 @@
 #include <cmath>
 
 #include "document/json.h"
-#include "query/geo/sphere.h"
 #include "query/path_values.h"
 #include "query/work_budget.h"
 
 namespace waybill::query::geo {
 namespace {
 
-// Of the validation of a polygon.
-constexpr std::size_t steps_per_vertex = 64;
+bool are_antipodal(Point left, Point right) {
+  return left.y == -right.y && (std::abs(left.y) == 90 || std::abs(left.x - right.x) == 180);
+}
 
 Error make_geometry_error(std::string_view requirement, ValueView value) {
   return make_error(ErrorCode::bad_value, "{}, found {}", requirement,
@@ -119,17 +119,13 @@ class GeoJsonParser {
     Polygon& polygon = geometry_.polygons.back();
     Ring& ring = polygon.exterior.empty() ? polygon.exterior : polygon.holes.emplace_back();
     RETURN_IF_ERROR(parse_vertices(array, ring));
-    if (ring.size() >= 4 && ring.front() == ring.back())
-      return WorkBudget::charge_match_steps(ring.size() * steps_per_vertex);
+    if (ring.size() >= 4 && ring.front() == ring.back()) return {};
     return make_geometry_error("a ring must have 3 different vertices and end at its first", array);
   }
 
   Status add_polygon(ValueView array) {
     geometry_.polygons.emplace_back();
-    RETURN_IF_ERROR(add_each(array, &GeoJsonParser::add_ring));
-    if (normalize_polygon(geometry_.polygons.back())) return {};
-    return make_geometry_error(
-        "the edges of a polygon cannot cross, and its first ring must contain the others", array);
+    return add_each(array, &GeoJsonParser::add_ring);
   }
 
   Geometry geometry_;
@@ -154,7 +150,6 @@ Result<Geometry> Geometry::parse(ValueView value) {
     ASSIGN_OR_RETURN(const Point point, parse_coordinates(value));
     return Geometry{.points = {point}, .is_legacy = true};
   }
-  const WorkBudget budget;
   GeoJsonParser parser;
   RETURN_IF_ERROR(parser.add_object(value, true));
   return parser.take_geometry();
@@ -168,6 +163,16 @@ std::size_t Geometry::count_vertices() const {
     for (const Ring& hole : polygon.holes) count += hole.size();
   }
   return count;
+}
+
+Status charge_geometry(const Geometry& geometry) {
+  // The validation takes longer than the steps, but every stored document must stay searchable.
+  constexpr std::size_t steps_per_vertex = 16;
+  constexpr std::size_t attempt_steps_per_vertex = 64;
+  const std::size_t vertex_count = geometry.count_vertices();
+  if (!geometry.polygons.empty())
+    WorkBudget::charge_attempt(attempt_steps_per_vertex * vertex_count);
+  return WorkBudget::charge_match_steps(steps_per_vertex * vertex_count);
 }
 
 std::vector<ValueView> list_locations(DocumentView document, std::string_view path) {

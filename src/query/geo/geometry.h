@@ -11,7 +11,6 @@
 
 namespace waybill::query::geo {
 
-// The check for crossing edges can take quadratic time.
 inline constexpr std::size_t max_vertex_count = 32'768;
 
 // On the sphere, a longitude and a latitude in degrees.
@@ -40,7 +39,8 @@ struct Polygon {
 
 // A GeoJSON object, or a legacy pair of coordinates.
 struct Geometry {
-  // Accepts further elements after a legacy pair, as MongoDB does in stored documents.
+  // Accepts further elements after a legacy pair, as MongoDB does in stored documents. Does not
+  // check how the edges lie; see make_valid_shape.
   static Result<Geometry> parse(ValueView value);
 
   bool is_point() const { return points.size() == 1 && !is_collection; }
@@ -53,6 +53,9 @@ struct Geometry {
   bool is_legacy = false;
   bool is_collection = false;
 };
+
+// Charges the match steps of making a Shape of `geometry` and validating that.
+Status charge_geometry(const Geometry& geometry);
 
 // True for an array, and for a document that starts with a number.
 bool has_legacy_form(ValueView value);

@@ -6,6 +6,7 @@
 
 #include "document/builder.h"
 #include "document/json.h"
+#include "query/geo/boxes.h"
 #include "query/geo/sphere.h"
 #include "query/work_budget.h"
 
@@ -13,8 +14,6 @@ namespace waybill::query::geo {
 namespace {
 
 using Unit = Proximity::Unit;
-
-constexpr std::size_t steps_per_vertex = 16;
 
 bool is_near_operator(std::string_view name) {
   return name == "$near" || name == "$nearSphere" || name == "$geoNear";
@@ -69,6 +68,22 @@ Status parse_center(const Field& near, Proximity& proximity) {
   return make_near_error(near, "requires a longitude and a latitude");
 }
 
+// Returns nullopt if `geometry` is invalid, or has no distance in the unit.
+std::optional<double> measure_distance(const Proximity& proximity, const Geometry& geometry) {
+  const Point center = proximity.center;
+  const double scale = proximity.unit == Unit::meters ? earth_radius_meters : 1;
+  if (geometry.is_point()) {
+    const Point point = geometry.points.front();
+    if (proximity.unit == Unit::planar) return std::hypot(point.x - center.x, point.y - center.y);
+    if (!point.is_on_sphere()) return std::nullopt;
+    return scale * compute_distance(center, point);
+  }
+  if (proximity.unit == Unit::planar) return std::nullopt;
+  const Result<Shape> shape = make_valid_shape(geometry);
+  if (!shape.ok()) return std::nullopt;
+  return scale * shape->compute_distance(center);
+}
+
 void append_limited_filter(DocumentView filter, double max_distance, document::Builder& output) {
   for (const auto& [name, value] : filter) {
     if (name == "$and" && value.is_array()) {
@@ -114,20 +129,9 @@ std::optional<Proximity::Location> Proximity::find_nearest(DocumentView document
   std::optional<Location> nearest;
   for (const ValueView value : list_locations(document, path)) {
     const Result<Geometry> geometry = Geometry::parse(value);
-    if (!geometry.ok() ||
-        !WorkBudget::charge_match_steps(steps_per_vertex * geometry->count_vertices()).ok())
-      continue;
-    double distance = 0;
-    if (unit == Unit::planar) {
-      if (!geometry->is_point()) continue;
-      distance =
-          std::hypot(geometry->points.front().x - center.x, geometry->points.front().y - center.y);
-    } else {
-      if (geometry->is_legacy && !geometry->points.front().is_on_sphere()) continue;
-      distance =
-          compute_distance(center, *geometry) * (unit == Unit::meters ? earth_radius_meters : 1);
-    }
-    if (!nearest || distance < nearest->distance) nearest = {distance, value};
+    if (!geometry.ok() || !charge_geometry(*geometry).ok()) continue;
+    const std::optional<double> distance = measure_distance(*this, *geometry);
+    if (distance && (!nearest || *distance < nearest->distance)) nearest = {*distance, value};
   }
   return nearest;
 }

@@ -5,13 +5,11 @@
 
 #include "document/json.h"
 #include "document/path.h"
-#include "query/geo/sphere.h"
+#include "query/geo/boxes.h"
 #include "query/work_budget.h"
 
 namespace waybill::query::geo {
 namespace {
-
-constexpr std::size_t steps_per_vertex = 8;
 
 Error make_shape_error(const Field& shape, std::string_view requirement) {
   return make_error(ErrorCode::bad_value, "{} requires {}, found {}", shape.name, requirement,
@@ -54,10 +52,8 @@ Result<Region> Region::parse(const Field& condition) {
   Region region;
   const bool is_intersection = condition.name == "$geoIntersects";
   if (shape.name == "$geometry") {
-    RETURN_IF_ERROR(region.parse_geometry(shape.value));
-    if (!is_intersection && region.geometry_.polygons.empty())
-      return make_shape_error(condition, "a polygon");
     region.kind_ = is_intersection ? Kind::intersection : Kind::polygons;
+    RETURN_IF_ERROR(region.parse_geometry(shape.value));
   } else if (is_intersection) {
     return make_shape_error(condition, "$geometry");
   } else if (shape.name == "$center" || shape.name == "$centerSphere") {
@@ -67,15 +63,19 @@ Result<Region> Region::parse(const Field& condition) {
   } else {
     return make_shape_error(condition, "$geometry, $box, $polygon, $center or $centerSphere");
   }
-  region.vertex_count_ = region.geometry_.count_vertices();
   return region;
 }
 
 Status Region::parse_geometry(ValueView operand) {
-  ASSIGN_OR_RETURN(geometry_, Geometry::parse(operand));
-  if (geometry_.is_legacy && !geometry_.points.front().is_on_sphere())
+  ASSIGN_OR_RETURN(const Geometry geometry, Geometry::parse(operand));
+  if (geometry.is_legacy && !geometry.points.front().is_on_sphere())
     return make_shape_error({"$geometry", operand}, "a longitude and a latitude");
-  boxes_ = enclose_geometry(geometry_);
+  if (kind_ == Kind::polygons && geometry.polygons.empty())
+    return make_shape_error({"$geoWithin", operand}, "a polygon");
+  const WorkBudget budget;
+  RETURN_IF_ERROR(charge_geometry(geometry));
+  ASSIGN_OR_RETURN(shape_, make_valid_shape(geometry));
+  boxes_ = shape_.list_boxes();
   return {};
 }
 
@@ -88,7 +88,7 @@ Status Region::parse_circle(const Field& shape) {
   const ValueView radius = (++part)->value;
   if (!radius.is_number() || !(radius.to_double() >= 0))
     return make_shape_error(shape, "a non-negative radius");
-  geometry_.points = {center};
+  points_ = {center};
   radius_ = radius.to_double();
   if (shape.name == "$center") {
     kind_ = Kind::circle;
@@ -104,7 +104,7 @@ Status Region::parse_circle(const Field& shape) {
 
 Status Region::parse_planar_shape(const Field& shape) {
   kind_ = shape.name == "$box" ? Kind::box : Kind::polygon;
-  auto& corners = geometry_.points;
+  std::vector<Point>& corners = points_;
   for (const Field& corner :
        shape.value.is_container() ? shape.value.as_document() : DocumentView()) {
     if (kind_ == Kind::box && corners.size() == 2) break;
@@ -120,36 +120,34 @@ Status Region::parse_planar_shape(const Field& shape) {
 }
 
 bool Region::contains_planar_point(Point point) const {
-  if (kind_ == Kind::polygon) return is_in_planar_polygon(point, geometry_.points);
-  const Point center = geometry_.points.front();
+  if (kind_ == Kind::polygon) return is_in_planar_polygon(point, points_);
+  const Point center = points_.front();
   return kind_ == Kind::box || std::hypot(point.x - center.x, point.y - center.y) <= radius_;
+}
+
+bool Region::matches_shape(const Shape& shape) const {
+  if (kind_ == Kind::intersection) return shape.intersects(shape_);
+  if (kind_ == Kind::polygons) return shape.is_within_polygons(shape_);
+  return shape.is_within_circle(points_.front(), radius_);
 }
 
 bool Region::matches(ValueView value) const {
   if (!value.is_container()) return false;
   const Result<Geometry> geometry = Geometry::parse(value);
-  if (!geometry.ok()) return false;
+  if (!geometry.ok() || !charge_geometry(*geometry).ok()) return false;
   if (geometry->is_point()) {
-    const auto contains = [&](const Box& box) {
-      return contains_point(box, geometry->points.front());
-    };
+    const Point point = geometry->points.front();
+    const auto contains = [&](const Box& box) { return contains_point(box, point); };
     if (!WorkBudget::charge_match_steps(boxes_.size()).ok() ||
         std::ranges::none_of(boxes_, contains))
       return false;
+    if (kind_ >= Kind::box)
+      return WorkBudget::charge_match_steps(points_.size()).ok() && contains_planar_point(point);
+    if (!point.is_on_sphere()) return false;
   }
-  // The parts of two geometries are compared pair by pair.
-  const std::size_t part_count =
-      geometry->points.size() + geometry->lines.size() + geometry->polygons.size();
-  if (!WorkBudget::charge_match_steps(steps_per_vertex *
-                                      (vertex_count_ * part_count + geometry->count_vertices()))
-           .ok())
-    return false;
-  if (kind_ >= Kind::box)
-    return geometry->is_point() && contains_planar_point(geometry->points.front());
-  if (geometry->is_legacy && !geometry->points.front().is_on_sphere()) return false;
-  if (kind_ == Kind::intersection) return intersects(*geometry, geometry_);
-  if (kind_ == Kind::polygons) return is_within_polygons(*geometry, geometry_.polygons);
-  return is_within_circle(*geometry, geometry_.points.front(), radius_);
+  if (kind_ >= Kind::box) return false;
+  const std::optional<Shape> shape = Shape::create(*geometry);
+  return shape && matches_shape(*shape) && shape->is_valid();
 }
 
 }  // namespace waybill::query::geo

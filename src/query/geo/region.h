@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "query/geo/geometry.h"
+#include "query/geo/sphere.h"
 
 namespace waybill::query::geo {
 
@@ -33,11 +33,13 @@ class Region {
   Status parse_planar_shape(const Field& shape);
   Status parse_circle(const Field& shape);
   bool contains_planar_point(Point point) const;
+  bool matches_shape(const Shape& shape) const;
 
   Kind kind_ = Kind::intersection;
-  // Also the center of a circle, and the corners of a planar polygon.
-  Geometry geometry_;
-  std::size_t vertex_count_ = 0;
+  // Of $geometry.
+  Shape shape_;
+  // The center of a circle, or the corners of a planar shape.
+  std::vector<Point> points_;
   double radius_ = 0;
   std::vector<Box> boxes_;
 };

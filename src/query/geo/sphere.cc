@@ -1,261 +1,226 @@
 #include "query/geo/sphere.h"
 
 #include <algorithm>
-#include <boost/geometry.hpp>
-#include <boost/geometry/geometries/register/linestring.hpp>
-#include <boost/geometry/geometries/register/point.hpp>
-#include <boost/geometry/geometries/register/ring.hpp>
-#include <cmath>
-#include <concepts>
-#include <numbers>
+#include <array>
 
-BOOST_GEOMETRY_REGISTER_POINT_2D(waybill::query::geo::Point, double,
-                                 cs::spherical_equatorial<degree>, x, y)
-BOOST_GEOMETRY_REGISTER_LINESTRING(waybill::query::geo::Line)
-BOOST_GEOMETRY_REGISTER_RING(waybill::query::geo::Ring)
-
-// NOLINTBEGIN(readability-identifier-naming): Boost's names.
-namespace boost::geometry::traits {
-
-using waybill::query::geo::Polygon;
-using waybill::query::geo::Ring;
-
-template <>
-struct tag<Polygon> {
-  using type = polygon_tag;
-};
-template <>
-struct ring_const_type<Polygon> {
-  using type = const Ring&;
-};
-template <>
-struct ring_mutable_type<Polygon> {
-  using type = Ring&;
-};
-template <>
-struct interior_const_type<Polygon> {
-  using type = const std::vector<Ring>&;
-};
-template <>
-struct interior_mutable_type<Polygon> {
-  using type = std::vector<Ring>&;
-};
-template <>
-struct exterior_ring<Polygon> {
-  static auto& get(auto& polygon) { return polygon.exterior; }
-};
-template <>
-struct interior_rings<Polygon> {
-  static auto& get(auto& polygon) { return polygon.holes; }
-};
-
-}  // namespace boost::geometry::traits
-// NOLINTEND(readability-identifier-naming)
+#include "query/geo/area_validation.h"
+#include "query/geo/boxes.h"
+#include "query/work_budget.h"
 
 namespace waybill::query::geo {
 namespace {
 
-namespace bg = boost::geometry;
-
+using Edge = EdgeSet::Edge;
+using Path = EdgeSet::Path;
 using std::numbers::pi;
-constexpr double radians_per_degree = pi / 180;
-// In degrees; about a millimeter. It exceeds the rounding errors of every box.
-constexpr double box_margin = 1e-8;
 
-bool has_part(const Geometry& geometry, const auto& predicate) {
-  return std::ranges::any_of(geometry.points, predicate) ||
-         std::ranges::any_of(geometry.lines, predicate) ||
-         std::ranges::any_of(geometry.polygons, predicate);
-}
-
-Point find_antipode(Point point) { return {point.x > 0 ? point.x - 180 : point.x + 180, -point.y}; }
-
-std::span<const Point> get_outline(const Point& point) { return {&point, 1}; }
-std::span<const Point> get_outline(const std::vector<Point>& vertices) { return vertices; }
-std::span<const Point> get_outline(const Polygon& polygon) { return polygon.exterior; }
-
-bool has_pole(std::span<const Point> vertices) {
-  return std::ranges::any_of(vertices, [](Point vertex) { return std::abs(vertex.y) == 90; });
-}
-
-// Turns the sphere so that the middle of some vertices has the longitude and the latitude 0. A
-// vertex at a pole comes to the equator, which the first step alone does not ensure.
-class Rotation {
- public:
-  explicit Rotation(std::span<const Point> vertices) : swaps_axes_(has_pole(vertices)) {
-    Vector sum{};
-    for (const Point vertex : vertices) {
-      const Vector vector = make_vector(vertex);
-      sum = {sum.x + vector.x, sum.y + vector.y, sum.z + vector.z};
-    }
-    middle_ = make_point(sum);
-  }
-
-  Point rotate(Point point) const {
-    const Vector vector = make_vector({point.x - middle_.x, point.y});
-    const double sine = std::sin(middle_.y * radians_per_degree);
-    const double cosine = std::cos(middle_.y * radians_per_degree);
-    const Vector centered{vector.x * cosine + vector.z * sine, vector.y,
-                          vector.z * cosine - vector.x * sine};
-    return make_point(swaps_axes_ ? Vector{centered.x, centered.z, -centered.y} : centered);
-  }
-  template <std::derived_from<std::vector<Point>> Vertices>
-  Vertices rotate(Vertices vertices) const {
-    for (Point& vertex : vertices) vertex = rotate(vertex);
-    return vertices;
-  }
-  Polygon rotate(const Polygon& polygon) const {
-    Polygon result{rotate(polygon.exterior)};
-    for (const Ring& hole : polygon.holes) result.holes.push_back(rotate(hole));
-    return result;
-  }
-
- private:
-  struct Vector {
-    double x;
-    double y;
-    double z;
-  };
-
-  static Vector make_vector(Point point) {
-    const double longitude = point.x * radians_per_degree;
-    const double latitude = point.y * radians_per_degree;
-    return {std::cos(latitude) * std::cos(longitude), std::cos(latitude) * std::sin(longitude),
-            std::sin(latitude)};
-  }
-  static Point make_point(Vector vector) {
-    return {std::atan2(vector.y, vector.x) / radians_per_degree,
-            std::atan2(vector.z, std::hypot(vector.x, vector.y)) / radians_per_degree};
-  }
-
-  Point middle_;
-  bool swaps_axes_;
-};
-
-// Boost gives wrong answers for shapes that surround or pass a pole, which have such longitudes,
-// and for those with a vertex at a pole, which has every longitude.
-bool is_wide(std::span<const Point> vertices) {
-  constexpr double max_longitude_difference = 45;
-  if (vertices.size() > 1 && has_pole(vertices)) return true;
-  return std::ranges::any_of(vertices, [&](Point vertex) {
-    return std::abs(std::remainder(vertex.x - vertices.front().x, 360)) > max_longitude_difference;
+// Like std::ranges::any_of, but also true if the match steps are exceeded.
+bool search_within_budget(const auto& range, const auto& predicate) {
+  return std::ranges::any_of(range, [&](const auto& element) {
+    return --WorkBudget::get_remaining().match_steps < 0 || predicate(element);
   });
 }
 
-// Returns `relate(left, right)`, after a rotation away from the poles if one is wide. Other shapes
-// keep their exact coordinates, so that a point on an edge stays there.
-auto relate_parts(const auto& left, const auto& right, const auto& relate) {
-  const bool is_right_wide = is_wide(get_outline(right));
-  if (!is_right_wide && !is_wide(get_outline(left))) return relate(left, right);
-  const Rotation rotation(is_right_wide ? get_outline(right) : get_outline(left));
-  return relate(rotation.rotate(left), rotation.rotate(right));
+const EdgeSet& get_outline(const EdgeSet& line) { return line; }
+const EdgeSet& get_outline(const Area& area) { return area.boundary; }
+
+bool contains_point(const Vertex& part, const Vertex& point) {
+  return are_same_point(part.direction, point.direction);
 }
-
-bool is_covered(const auto& part, const auto& area) {
-  return relate_parts(
-      part, area, [](const auto& left, const auto& right) { return bg::covered_by(left, right); });
-}
-
-// `west` and `east` can be beyond the 180th meridian.
-void add_boxes(double west, double south, double east, double north, std::vector<Box>& boxes) {
-  west -= box_margin;
-  east += box_margin;
-  south -= box_margin;
-  north += box_margin;
-  // A pole has every longitude.
-  if (east - west >= 360 || south <= -90 || north >= 90)
-    return boxes.push_back({{-180, south}, {180, north}});
-  boxes.push_back({{std::max(west, -180.0), south}, {std::min(east, 180.0), north}});
-  if (west < -180) boxes.push_back({{west + 360, south}, {180, north}});
-  if (east > 180) boxes.push_back({{-180, south}, {east - 360, north}});
-}
-
-bg::model::box<Point> compute_envelope(const std::vector<Point>& vertices) {
-  return bg::return_envelope<bg::model::box<Point>>(Line{vertices});
-}
-
-void add_boxes(const bg::model::box<Point>& box, std::vector<Box>& boxes) {
-  add_boxes(box.min_corner().x, box.min_corner().y, box.max_corner().x, box.max_corner().y, boxes);
-}
-
-}  // namespace
-
-bool are_antipodal(Point left, Point right) {
-  return left.y == -right.y && (std::abs(left.y) == 90 || std::abs(left.x - right.x) == 180);
-}
-
-bool normalize_polygon(Polygon& polygon) {
-  const Rotation rotation(polygon.exterior);
-  const auto orient_ring = [&](Ring& ring, bool is_hole) {
-    if ((bg::area(rotation.rotate(ring)) < 0) != is_hole) std::ranges::reverse(ring);
-  };
-  orient_ring(polygon.exterior, false);
-  for (Ring& hole : polygon.holes) orient_ring(hole, true);
-  return bg::is_valid(is_wide(polygon.exterior) ? rotation.rotate(polygon) : polygon);
-}
-
-double compute_distance(Point point, const Geometry& geometry) {
-  double distance = pi;
-  has_part(geometry, [&](const auto& part) {
-    distance = std::min<double>(distance,
-                                relate_parts(point, part, [](const auto& left, const auto& right) {
-                                  return bg::distance(left, right);
-                                }));
-    return distance == 0;
+bool contains_point(const EdgeSet& line, const Vertex& point) {
+  return line.has_nearby_edge(point, point, [&](Edge edge) {
+    return is_on_edge(point.direction, line.get_start(edge).direction,
+                      line.get_end(edge).direction);
   });
-  return distance;
 }
+bool contains_point(const Area& area, const Vertex& point) { return area.contains_point(point); }
 
-bool intersects(const Geometry& left, const Geometry& right) {
-  return has_part(left, [&](const auto& left_part) {
-    return has_part(right, [&](const auto& right_part) {
-      return relate_parts(left_part, right_part, [](const auto& first, const auto& second) {
-        return bg::intersects(first, second);
-      });
+bool do_edges_meet(const EdgeSet& left, const EdgeSet& right) {
+  if (left.get_edges().size() > right.get_edges().size()) return do_edges_meet(right, left);
+  return search_within_budget(left.get_edges(), [&](Edge left_edge) {
+    const Vertex& start = left.get_start(left_edge);
+    const Vertex& end = left.get_end(left_edge);
+    return right.has_nearby_edge(start, end, [&](Edge right_edge) {
+      return edges_meet(start.direction, end.direction, right.get_start(right_edge).direction,
+                        right.get_end(right_edge).direction);
     });
   });
 }
 
-bool is_within_polygons(const Geometry& geometry, std::span<const Polygon> polygons) {
-  return !has_part(geometry, [&](const auto& part) {
-    return std::ranges::none_of(polygons,
-                                [&](const Polygon& polygon) { return is_covered(part, polygon); });
+bool do_parts_meet(const auto& left, const auto& right) {
+  if constexpr (std::is_same_v<decltype(left), const Vertex&>) {
+    return contains_point(right, left);
+  } else if constexpr (std::is_same_v<decltype(right), const Vertex&>) {
+    return contains_point(left, right);
+  } else {
+    const auto contains_path_start = [](const auto& outer, const auto& inner) {
+      return search_within_budget(get_outline(inner).get_paths(), [&](const Path& path) {
+        return contains_point(outer, path.front());
+      });
+    };
+    return contains_path_start(left, right) || contains_path_start(right, left) ||
+           do_edges_meet(get_outline(left), get_outline(right));
+  }
+}
+
+bool is_within_area(const Vertex& point, const Area& area) { return area.contains_point(point); }
+
+bool is_within_area(const EdgeSet& edges, const Area& area, bool is_left_side = false) {
+  return !search_within_budget(edges.get_edges(), [&](Edge edge) {
+    return (edge.start_index == 0 && !area.contains_point(edges.get_start(edge))) ||
+           area.has_exit(edges.get_start(edge), edges.get_end(edge), is_left_side);
   });
 }
 
-bool is_within_circle(const Geometry& geometry, Point center, double radius) {
-  if (radius > pi / 2) return compute_distance(find_antipode(center), geometry) >= pi - radius;
-  // The circle is convex, so its vertices decide for an edge.
-  const auto are_within = [&](std::span<const Point> points) {
-    return std::ranges::all_of(points,
-                               [&](Point point) { return bg::distance(center, point) <= radius; });
+bool is_within_area(const Area& inner, const Area& outer) {
+  // With its boundary in `outer`, `inner` contains each region outside `outer` wholly or not at
+  // all.
+  return is_within_area(inner.boundary, outer, /*is_left_side=*/true) &&
+         !search_within_budget(outer.boundary.get_paths(), [&](const Path& path) {
+           return inner.contains_left_side(path[1], path[0]);
+         });
+}
+
+double compute_edge_distance(const Vector& point, const Vector& start, const Vector& end) {
+  const Vector normal = compute_normal(start, end);
+  const Vector tangent = normal.cross(point);
+  if (tangent.dot(start - point) < 0 && tangent.dot(end - point) > 0)
+    return std::atan2(std::abs(normal.dot(point)), tangent.get_length());
+  return std::min(compute_angle(point, start), compute_angle(point, end));
+}
+
+double compute_outline_distance(const Vertex& point, const Vertex& part) {
+  return compute_angle(point.unit, part.unit);
+}
+
+double compute_outline_distance(const Vertex& point, const auto& part) {
+  const EdgeSet& edges = get_outline(part);
+  double distance = pi;
+  for (const Edge edge : edges.get_edges()) {
+    distance = std::min(distance, compute_edge_distance(point.unit, edges.get_start(edge).unit,
+                                                        edges.get_end(edge).unit));
+  }
+  return distance;
+}
+
+double compute_part_distance(const Vertex& point, const auto& part) {
+  return contains_point(part, point) ? 0 : compute_outline_distance(point, part);
+}
+
+// Appends boxes with the latitudes of `part` and the longitudes of each of `paths`.
+void add_part_boxes(const auto& part, std::span<const Path> paths, std::vector<Box>& boxes) {
+  const double north = 90 - compute_part_distance(Vertex(Point{0, 90}), part) / radians_per_degree;
+  const double south = compute_part_distance(Vertex(Point{0, -90}), part) / radians_per_degree - 90;
+  const auto get_longitude = [](const Vertex& vertex) {
+    return std::atan2(vertex.direction.y, vertex.direction.x) / radians_per_degree;
   };
-  return are_within(geometry.points) && std::ranges::all_of(geometry.lines, are_within) &&
-         std::ranges::all_of(geometry.polygons, are_within, &Polygon::exterior);
-}
-
-std::vector<Box> enclose_circle(Point center, double radius) {
-  const double height = std::min(radius, pi) / radians_per_degree;
-  const double sine = std::sin(std::min(radius, pi / 2)) / std::cos(center.y * radians_per_degree);
-  const double width = sine < 1 ? std::asin(sine) / radians_per_degree : 180;
-  std::vector<Box> boxes;
-  add_boxes(center.x - width, center.y - height, center.x + width, center.y + height, boxes);
-  return boxes;
-}
-
-std::vector<Box> enclose_geometry(const Geometry& geometry) {
-  std::vector<Box> boxes;
-  for (const Point point : geometry.points) add_boxes(point.x, point.y, point.x, point.y, boxes);
-  for (const Line& line : geometry.lines) add_boxes(compute_envelope(line), boxes);
-  for (const Polygon& polygon : geometry.polygons) {
-    bg::model::box<Point> box = compute_envelope(polygon.exterior);
-    if (is_wide(polygon.exterior)) {
-      if (is_covered(Point{0, 90}, polygon.exterior)) box.max_corner().y = 90;
-      if (is_covered(Point{0, -90}, polygon.exterior)) box.min_corner().y = -90;
+  for (const Path& path : paths) {
+    double longitude = get_longitude(path.front());
+    Box box{{longitude, south}, {longitude, north}};
+    for (const Vertex& vertex : path) {
+      longitude += std::remainder(get_longitude(vertex) - longitude, 360);
+      box.min.x = std::min(box.min.x, longitude);
+      box.max.x = std::max(box.max.x, longitude);
     }
     add_boxes(box, boxes);
   }
+}
+
+}  // namespace
+
+double compute_distance(Point left, Point right) {
+  const bool are_equal =
+      left.y == right.y && (std::abs(left.y) == 90 || std::abs(left.x - right.x) == 360);
+  return are_equal ? 0 : compute_angle(make_unit_vector(left), make_unit_vector(right));
+}
+
+std::optional<Shape> Shape::create(const Geometry& geometry) {
+  Shape shape;
+  for (const Point point : geometry.points) shape.points_.emplace_back(point);
+  for (const Line& line : geometry.lines) {
+    std::optional<Path> path = make_path(line);
+    if (!path) return std::nullopt;
+    if (path->size() == 1) {
+      shape.points_.push_back(path->front());
+    } else {
+      shape.lines_.emplace_back(std::vector<Path>(1, *path));
+    }
+  }
+  for (const Polygon& polygon : geometry.polygons) {
+    std::optional<Area> area = Area::create(polygon);
+    if (!area) return std::nullopt;
+    shape.areas_.push_back(*std::move(area));
+  }
+  return shape;
+}
+
+bool Shape::has_part(const auto& predicate) const {
+  return search_within_budget(points_, predicate) || search_within_budget(lines_, predicate) ||
+         search_within_budget(areas_, predicate);
+}
+
+bool Shape::is_valid() const { return std::ranges::all_of(areas_, is_valid_area); }
+
+std::vector<Box> Shape::list_boxes() const {
+  std::vector<Box> boxes;
+  for (const Vertex& point : points_) add_part_boxes(point, std::array{Path{point}}, boxes);
+  for (const EdgeSet& line : lines_) add_part_boxes(line, line.get_paths(), boxes);
+  for (const Area& area : areas_) {
+    const auto outer_count = static_cast<std::size_t>(std::ranges::count(area.ring_indexes, 0U));
+    add_part_boxes(area, area.boundary.get_paths().first(outer_count), boxes);
+  }
   return boxes;
+}
+
+bool Shape::intersects(const Shape& other) const {
+  return has_part([&](const auto& part) {
+    return other.has_part([&](const auto& other_part) { return do_parts_meet(part, other_part); });
+  });
+}
+
+bool Shape::is_within_polygons(const Shape& other) const {
+  return !has_part([&](const auto& part) {
+    return !search_within_budget(other.areas_,
+                                 [&](const Area& area) { return is_within_area(part, area); });
+  });
+}
+
+bool Shape::is_within_circle(Point center, double radius) const {
+  if (radius > pi / 2) {
+    const Point antipode{center.x > 0 ? center.x - 180 : center.x + 180, -center.y};
+    return compute_distance(antipode) >= pi - radius;
+  }
+  // The circle is convex, so its vertices decide for an edge.
+  const Vertex middle(center);
+  const auto is_within = [&](const Vertex& vertex) {
+    return compute_angle(middle.unit, vertex.unit) <= radius || contains_point(middle, vertex);
+  };
+  const auto are_within = [&](const EdgeSet& edges) {
+    return std::ranges::all_of(
+        edges.get_paths(), [&](const Path& path) { return std::ranges::all_of(path, is_within); });
+  };
+  return std::ranges::all_of(points_, is_within) && std::ranges::all_of(lines_, are_within) &&
+         std::ranges::all_of(areas_, are_within, &Area::boundary);
+}
+
+double Shape::compute_distance(Point point) const {
+  const Vertex vertex(point);
+  double distance = pi;
+  const auto include_part = [&](const auto& part) {
+    if (distance > 0) distance = std::min(distance, compute_part_distance(vertex, part));
+  };
+  std::ranges::for_each(points_, include_part);
+  std::ranges::for_each(lines_, include_part);
+  std::ranges::for_each(areas_, include_part);
+  return distance;
+}
+
+Result<Shape> make_valid_shape(const Geometry& geometry) {
+  std::optional<Shape> shape = Shape::create(geometry);
+  if (shape && shape->is_valid()) return *std::move(shape);
+  return make_error(
+      ErrorCode::bad_value,
+      "the edges of a polygon cannot cross or overlap, and its first ring must contain the others");
 }
 
 }  // namespace waybill::query::geo

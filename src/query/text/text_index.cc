@@ -105,7 +105,8 @@ Status TextIndex::add_fields(DocumentView fields, const std::string& prefix,
     if (name.find('.') != std::string_view::npos && !weights_.contains(std::string(wildcard)))
       continue;
     RETURN_IF_ERROR(
-        add_value(value, prefix.substr(0, max_path_bytes).append(name), language, strings));
+        add_value(value, prefix.substr(0, max_path_bytes).append(name.substr(0, max_path_bytes)),
+                  language, strings));
   }
   return {};
 }

@@ -6,6 +6,7 @@
 #include "shard/administration/operation_runner.h"
 #include "shard/administration/schema_changes.h"
 #include "shard/global_index/backfill.h"
+#include "shard/index/derived_keys.h"
 #include "shard/index/entry_sorter.h"
 #include "shard/index/index_entry.h"
 #include "shard/ownership/catalog_changes.h"
@@ -50,8 +51,11 @@ std::vector<Index> get_building_indexes(const Collection& collection) {
 class EntryCollector {
  public:
   EntryCollector(std::shared_ptr<const Schema> schema, std::vector<Index> indexes,
-                 std::size_t max_bytes)
-      : schema_(std::move(schema)), indexes_(std::move(indexes)), max_bytes_(max_bytes) {}
+                 std::size_t max_bytes, ClusterVersion cluster_version)
+      : schema_(std::move(schema)),
+        indexes_(std::move(indexes)),
+        max_bytes_(max_bytes),
+        cluster_version_(cluster_version) {}
 
   bool empty() const { return sorter_.empty(); }
   bool is_full() const { return !empty() && sorter_.get_byte_count() >= max_bytes_; }
@@ -69,6 +73,10 @@ class EntryCollector {
       }
       if (entry_bytes > max_entry_bytes_per_document) return false;
       if (std::ranges::count(indexes_, index.get_id(), &Index::get_id) > 0) {
+        if (!keys->empty() && !check_geometries(index.get_specification(), cluster_version_,
+                                                document::DocumentView(document))
+                                   .ok())
+          return false;
         index_keys_.push_back(*std::move(keys));
       }
     }
@@ -106,6 +114,7 @@ class EntryCollector {
   std::shared_ptr<const Schema> schema_;
   std::vector<Index> indexes_;
   std::size_t max_bytes_;
+  ClusterVersion cluster_version_;
   // Of the current document, for each index.
   std::vector<std::vector<std::string>> index_keys_;
   EntrySorter sorter_;
@@ -196,8 +205,8 @@ class IndexBuild {
     // The entries, the spare capacity and the references of their buffer, and their write-back's
     // list.
     const auto charge = context_.store.charge_memory(4 * sort_bytes);
-    const auto collector =
-        std::make_shared<EntryCollector>(cursor.get_schema(), indexes, sort_bytes);
+    const auto collector = std::make_shared<EntryCollector>(
+        cursor.get_schema(), indexes, sort_bytes, context_.replica.get_cluster_version());
     const MatchBatch::Consumer consume = std::bind_front(&EntryCollector::add_document, collector);
     const WriteBatch::Step checkpoint = [&] { return stage_position(cursor.get_position()); };
     std::uint64_t checkpoint_count = 0;

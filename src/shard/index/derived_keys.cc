@@ -6,7 +6,10 @@
 #include "query/geo/cells.h"
 #include "query/geo/proximity.h"
 #include "query/geo/region.h"
+#include "query/geo/sphere.h"
+#include "query/geo/stored_boxes.h"
 #include "query/text/search.h"
+#include "query/work_budget.h"
 
 namespace waybill::shard {
 namespace {
@@ -39,15 +42,19 @@ Result<geo::Geometry> parse_planar_location(const query::IndexSpecification& ind
       document::format_value(value), index.min_coordinate, index.max_coordinate, index.name);
 }
 
+Error make_geometry_error(const query::IndexSpecification& index, std::string_view reason) {
+  return make_error(invalid_geometry, "Can't extract geo keys for the index {}: {}", index.name,
+                    reason);
+}
+
 Result<geo::Geometry> parse_spherical_location(const query::IndexSpecification& index,
                                                ValueView value) {
+  RETURN_IF_ERROR(charge_key_derivation(value.payload().size()));
   Result<geo::Geometry> geometry = geo::Geometry::parse(value);
-  if (geometry.ok() && (!geometry->is_legacy || geometry->points.front().is_on_sphere()))
-    return geometry;
-  return make_error(invalid_geometry, "Can't extract geo keys for the index {}: {}", index.name,
-                    geometry.ok()
-                        ? document::format_value(value) + " is not a longitude and a latitude"
-                        : geometry.error().message);
+  if (!geometry.ok()) return make_geometry_error(index, geometry.error().message);
+  if (!geometry->is_legacy || geometry->points.front().is_on_sphere()) return geometry;
+  return make_geometry_error(index,
+                             document::format_value(value) + " is not a longitude and a latitude");
 }
 
 Result<std::vector<Value>> list_term_values(const query::text::TextIndex& index,
@@ -56,6 +63,7 @@ Result<std::vector<Value>> list_term_values(const query::text::TextIndex& index,
   absl::flat_hash_set<std::string> known_terms;
   std::vector<Value> values;
   for (const auto& [text, weight, language] : strings) {
+    RETURN_IF_ERROR(charge_key_derivation(text.size()));
     for (const std::string& term : query::text::list_terms(text, *language)) {
       if (known_terms.insert(term).second) values.push_back(Value::make_string(term));
     }
@@ -74,6 +82,38 @@ Status check_text_index(const query::text::Search& search,
 }
 
 }  // namespace
+
+Status charge_key_derivation(std::size_t byte_count) {
+  constexpr std::size_t steps_per_byte = 1;
+  if (query::WorkBudget::charge_attempt(steps_per_byte * byte_count)) return {};
+  return Error{ErrorCode::cancelled};
+}
+
+Status check_geometries(const query::IndexSpecification& index, ClusterVersion cluster_version,
+                        DocumentView document, DocumentView indexed_document) {
+  const auto is_identical = [](ValueView left, ValueView right) {
+    return left.is_identical(right);
+  };
+  for (const IndexField& field : index.fields) {
+    if (field.derivation != IndexField::Derivation::spherical_cells) continue;
+    const std::vector<ValueView> locations = geo::list_locations(document, field.path);
+    if (std::ranges::equal(locations, geo::list_locations(indexed_document, field.path),
+                           is_identical))
+      continue;
+    for (const ValueView location : locations) {
+      ASSIGN_OR_RETURN(const geo::Geometry geometry, parse_spherical_location(index, location));
+      if (geometry.is_point()) continue;
+      const Result<geo::Shape> shape = geo::make_valid_shape(geometry);
+      if (!shape.ok()) return make_geometry_error(index, shape.error().message);
+      // A member of release 0.3.0 would not remove the entries with the document.
+      if (cluster_version < ClusterVersion::release_0_4 &&
+          !std::ranges::all_of(geometry.polygons, geo::is_valid_in_release_0_3))
+        return make_geometry_error(index,
+                                   "this polygon requires `waybill cluster finalize-upgrade`");
+    }
+  }
+  return {};
+}
 
 Result<std::vector<Value>> derive_values(const query::IndexSpecification& index,
                                          const IndexField& field, DocumentView document) {

@@ -4,10 +4,22 @@
 
 #include <vector>
 
+#include "base/cluster_version.h"
 #include "query/index_specification.h"
 #include "query/value_bounds.h"
 
 namespace waybill::shard {
+
+// Charges an attempt on the loop thread for computing keys from `byte_count` bytes of text or of a
+// geometry. Fails if that attempt has to be repeated in the background.
+Status charge_key_derivation(std::size_t byte_count);
+
+// Fails if a geometry that `index` takes from `document` is invalid, unless the geometries are
+// those of `indexed_document`. Only new entries are checked: release 0.3.0 has indexed some invalid
+// polygons, and their documents must remain possible to move, restore, update and delete.
+Status check_geometries(const query::IndexSpecification& index, ClusterVersion cluster_version,
+                        document::DocumentView document,
+                        document::DocumentView indexed_document = {});
 
 // Requires field.is_derived(). Returns none if the document has nothing to index.
 Result<std::vector<document::Value>> derive_values(const query::IndexSpecification& index,

@@ -233,6 +233,10 @@ Result<std::vector<std::string>> Index::get_keys(DocumentView document) const {
        rows = rows.subspan(field_count)) {
     const std::span<const ValueView> row = rows.first(field_count);
     if (specification.is_sparse && std::ranges::all_of(row, &ValueView::is_missing)) continue;
+    if (!specification.get_collation().is_simple()) {
+      for (const ValueView value : row)
+        RETURN_IF_ERROR(charge_key_derivation(value.payload().size()));
+    }
     ASSIGN_OR_RETURN(keys.emplace_back(), encode_row(specification, row));
     key_bytes += keys.back().size();
     if (key_bytes > document::max_document_bytes) {

@@ -501,8 +501,11 @@ Status DocumentCursor::visit_entry_document(Batch& batch, std::string_view key,
                       plan_.index->get_id(), schema_->name, to_hex(document_key));
   }
   if (*batch.is_multikey) {
-    ASSIGN_OR_RETURN(const std::optional<std::string> first,
-                     find_first_entry(document_key, *document));
+    std::optional<query::WorkBudget> budget;
+    if (!batch.is_last_read) budget.emplace(Scheduler::get_quantum());
+    Result<std::optional<std::string>> found = find_first_entry(document_key, *document);
+    if (budget && query::WorkBudget::is_exhausted()) return batch.defer_slow_document();
+    ASSIGN_OR_RETURN(const std::optional<std::string> first, std::move(found));
     if (first != key) {
       if (first) batch.first_entries->insert_entry(prefix_ + std::string(document_key), *first);
       return {};

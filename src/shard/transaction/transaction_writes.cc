@@ -48,6 +48,7 @@ struct WriteInput {
   HybridTime timestamp{};
   std::int64_t date_ms = 0;
   bool is_validated = true;
+  ClusterVersion cluster_version{};
 };
 
 Result<PlannedWrite> plan_write(const WriteInput& input, PlanLimits limits) {
@@ -69,10 +70,13 @@ Result<PlannedWrite> plan_write(const WriteInput& input, PlanLimits limits) {
   if (!write.is_change()) return write;
   limits.is_on_loop = false;
   limits.slice_documents = std::numeric_limits<std::size_t>::max();
-  RETURN_IF_ERROR(plan_change(
-      *input.schema, {write.key, write.old_document, write.effect.new_document},
-      {.put_kind = std::nullopt, .is_validated = input.is_validated, .is_in_transaction = true},
-      limits, write.plan));
+  RETURN_IF_ERROR(plan_change(*input.schema,
+                              {write.key, write.old_document, write.effect.new_document},
+                              {.put_kind = std::nullopt,
+                               .is_validated = input.is_validated,
+                               .is_in_transaction = true,
+                               .cluster_version = input.cluster_version},
+                              limits, write.plan));
   return write;
 }
 
@@ -230,6 +234,7 @@ Task<Result<StatementResult>> StatementWriter::execute_statement(int index) {
     const KeyAccess no_keys{.is_write = true};
     CO_RETURN_IF_ERROR(co_await reader_.admit_access(no_keys));
   }
+  input.cluster_version = context_.replica.get_cluster_version();
   input.schema =
       context_.catalog.find_collection(IncarnationId{write_->header().incarnation()})->schema;
   const std::size_t byte_count = get_document_bytes(input.document) +

@@ -6,6 +6,7 @@
 #include "query/validation/collection_options.h"
 #include "runtime/runtime.h"
 #include "shard/index/array_comparison.h"
+#include "shard/index/derived_keys.h"
 #include "shard/index/index_entry.h"
 #include "shard/state/change_record.h"
 #include "shard/state/patch.h"
@@ -95,6 +96,10 @@ class ChangePlanner {
     return key_count * get_entry_key_size(schema_, {{}, change_.key}) + key_bytes;
   }
 
+  bool is_selected(const Index& index) const {
+    return rules_.index_ids.empty() || std::ranges::count(rules_.index_ids, index.get_id()) > 0;
+  }
+
   Result<KeyDifference> find_key_difference(const Index& index) {
     if (!limits_.is_on_loop && change_.old_document && change_.new_document) {
       std::optional<KeyDifference> difference = index.compare_array_keys(
@@ -111,6 +116,11 @@ class ChangePlanner {
       Result<Keys> keys = index.get_keys(DocumentView(*change_.old_document));
       if (index.has_incompatible_keys()) RETURN_IF_ERROR(keys);
       if (keys.ok()) old_keys = *std::move(keys);
+    }
+    if (!new_keys.empty() && rules_.is_checked && !rules_.is_restore && is_selected(index)) {
+      RETURN_IF_ERROR(check_geometries(
+          index.get_specification(), rules_.cluster_version, DocumentView(*change_.new_document),
+          old_keys.empty() ? DocumentView() : DocumentView(*change_.old_document)));
     }
     key_count_ += std::max(old_keys.size(), new_keys.size());
     const std::size_t new_key_count = new_keys.size();
@@ -131,9 +141,7 @@ class ChangePlanner {
     if (!difference.ok()) return name_building_index(index, std::move(difference).error());
     auto& [removed_keys, added_keys, new_key_count, new_key_bytes] = *difference;
     entry_bytes_ += get_entry_bytes(new_key_count, new_key_bytes);
-    const bool is_selected =
-        rules_.index_ids.empty() || std::ranges::count(rules_.index_ids, index.get_id()) > 0;
-    if (is_selected && (!removed_keys.empty() || !added_keys.empty())) {
+    if (is_selected(index) && (!removed_keys.empty() || !added_keys.empty())) {
       changed_bytes_ += get_entry_bytes(removed_keys.size() + added_keys.size(),
                                         sum_sizes(removed_keys) + sum_sizes(added_keys));
       adds_entries_ |= !added_keys.empty();

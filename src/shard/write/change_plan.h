@@ -10,6 +10,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/cluster_version.h"
 #include "query/update.h"
 #include "shard/options.h"
 #include "shard/ownership/schema.h"
@@ -50,6 +51,7 @@ struct ChangeRules {
   bool is_validated = false;
   // Fills ChangePlan::global_changes, as `put` does.
   bool is_in_transaction = false;
+  ClusterVersion cluster_version = newest_cluster_version;
 };
 
 struct ChangePlan {

@@ -353,6 +353,7 @@ Result<StatementResult> stage_write(DocumentWriter::State& state, WriteBatch& wr
                                     const Collection& collection, WriteInput&& input) {
   LogContext& context = write_batch.get_context();
   const std::string_view key = input.change.key;
+  input.rules.cluster_version = context.replica.get_cluster_version();
   if (input.statement && input.statement->may_need_timestamp()) {
     input.timestamp = context.runtime.generate_hybrid_time();
     // The request's own time precedes its search and its waits, and so other writes' dates.
