@@ -9,6 +9,7 @@
 #include "query/aggregation/stage_order.h"
 #include "query/aggregation/transformation.h"
 #include "query/expression/expression.h"
+#include "query/geo/proximity.h"
 #include "query/pipeline.h"
 #include "query/text/score_stages.h"
 
@@ -85,7 +86,8 @@ PipelinePlan plan_stages(std::span<const Field> stages) {
 }
 
 Result<PipelinePlan> plan_valid_stages(DocumentView stages, const QueryContext& context) {
-  ASSIGN_OR_RETURN(const std::string expanded, expand_stage_aliases(stages, context));
+  ASSIGN_OR_RETURN(const std::string expanded,
+                   expand_stage_aliases(stages, context, /*may_follow_view=*/true));
   ASSIGN_OR_RETURN(const std::vector<Field> fields, get_stage_fields(DocumentView(expanded)));
   const std::string reordered = reorder_stages(fields);
   ASSIGN_OR_RETURN(const std::vector<Field> ordered, get_stage_fields(DocumentView(reordered)));
@@ -161,6 +163,9 @@ Result<PipelinePlan> split_pipeline(DocumentView stages, const QueryContext& con
 
 Result<PipelinePlan> prepend_stages(DocumentView stages, const PipelinePlan& plan,
                                     const QueryContext& context) {
+  // The condition can be that of a $geoNear, which is valid only before every other stage.
+  if (stages.empty() && !geo::find_near_condition(DocumentView(plan.filter)).value.is_missing())
+    return plan;
   ASSIGN_OR_RETURN(std::vector<Field> fields, get_stage_fields(stages));
   const auto append_stage = [&](std::string_view name, std::string_view operand) {
     if (!DocumentView(operand).empty()) fields.push_back({name, DocumentView(operand).as_value()});

@@ -170,3 +170,65 @@ test('the score passes through stages, and malformed input is treated alike', as
   for (const [index, operation] of operations.entries())
     await compareResults('notes', index, operation);
 });
+
+test('the score passes through views and unions', async () => {
+  const match = ($search) => ({ $match: { $text: { $search } } });
+  const setScore = { $set: { score } };
+  const union = (coll, ...pipeline) => ({ $unionWith: { coll, pipeline } });
+  const views = {
+    all: ['claims', []],
+    wet: ['claims', [match('wet'), { $project: { title: 1 } }]],
+    scored: ['wet', [{ $set: { first: score } }, { $unset: 'title' }]],
+    counted: ['wet', [{ $group: { _id: 7 } }]],
+  };
+  await compareResults('claims', 'setup', async (collection) => {
+    await collection.createIndex({ title: 'text', language: 'text' });
+    await collection.createIndex({ depot: 1 });
+    await collection.insertMany([
+      { _id: 1, title: 'wet box', depot: 1, place: { x: 1, y: 2 } },
+      { _id: 2, title: 'lost box', depot: 2 },
+      { _id: 3, title: 'wet wet label', depot: 2 },
+      { _id: 4, title: 'caja', language: 'spanish' },
+      { _id: 5, title: `${'x'.repeat(2000)}parcels` },
+      { _id: 6, title: `${'x'.repeat(2000)}label` },
+    ]);
+    for (const [name, [viewOn, pipeline]] of Object.entries(views))
+      await collection.s.db.createCollection(name, { viewOn, pipeline });
+    return 'created';
+  });
+  const pipelines = [
+    ...['claims', 'all', 'wet', 'scored'].map((name) => [name, setScore]),
+    ['all', match('box'), { $sort: { score, _id: 1 } }, { $limit: 1 }, setScore],
+    ['wet', { $match: { _id: 3 } }, { $group: { _id: 1, best: { $max: score } } }],
+    ['wet', match('box')],
+    ['claims', match('lost'), union('claims', match('wet'), { $project: { depot: 1 } }), setScore],
+    ['claims', match('lost'), union('claims', match('wet'), setScore), { $set: { again: score } }],
+    ['claims', match('lost'), union('claims', match('wet'), { $group: { _id: 7 } }), setScore],
+    ['claims', match('lost'), { $unionWith: 'wet' }, setScore],
+    ['claims', match('lost'), union('scored'), union('counted'), setScore],
+    ['claims', { $match: { $or: [match('wet -label').$match, { depot: 2 }] } }, setScore],
+    ['claims', match('wet'), { $project: { place: { x: 0, score }, title: 0 } }],
+    [
+      'claims',
+      match('wet'),
+      { $project: { score, _id: 0, depot: 1 } },
+      { $set: { _id: '$depot' } },
+    ],
+    [
+      'claims',
+      match('wet'),
+      { $match: { $or: [{ $jsonSchema: { maxProperties: 3 } }] } },
+      setScore,
+    ],
+    ['claims', match('wet'), { $set: { pipeline: { score }, sortBy: { score } } }],
+    ['claims', match(`${'x'.repeat(2000)}parcel`), setScore],
+    ['claims', match('wet\t-box'), setScore],
+    ['claims', match('wet -box\tlabel'), setScore],
+    ['claims', { $match: { $text: { $search: 'spanish box', $language: 'es' } } }, setScore],
+  ];
+  for (const [name, ...stages] of pipelines) {
+    await compareResults(name, { name, stages }, (collection) =>
+      collection.aggregate([...stages, { $sort: { _id: 1 } }]).toArray(),
+    );
+  }
+});

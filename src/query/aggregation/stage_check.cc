@@ -87,7 +87,8 @@ Status check_pipeline(DocumentView stages, const QueryContext& context, int dept
       return make_error(ErrorCode{5626500},
                         "$near is not allowed in $match or on a view; use $geoNear or $geoWithin");
   }
-  ASSIGN_OR_RETURN(const std::string expanded, expand_stage_aliases(stages, context));
+  ASSIGN_OR_RETURN(const std::string expanded,
+                   expand_stage_aliases(stages, context, /*may_follow_view=*/true));
   ASSIGN_OR_RETURN(const std::vector<Field> fields, get_stage_fields(DocumentView(expanded)));
   for (std::span<const Field> remaining(fields); !remaining.empty();) {
     const std::span<const Field> pure_stages = get_leading_pure_stages(remaining);

@@ -90,7 +90,8 @@ std::string encode_stages(std::span<const Field> stages) {
   return array.finish();
 }
 
-Result<std::string> expand_stage_aliases(DocumentView stages, const QueryContext& context) {
+Result<std::string> expand_stage_aliases(DocumentView stages, const QueryContext& context,
+                                         bool may_follow_view) {
   ASSIGN_OR_RETURN(const std::vector<Field> fields, get_stage_fields(stages));
   document::Builder expanded = document::Builder::make_array();
   for (const Field& stage : fields) {
@@ -112,7 +113,7 @@ Result<std::string> expand_stage_aliases(DocumentView stages, const QueryContext
       expanded.begin_document("").append_field(stage).end_nested();
     }
   }
-  return text::replace_score_references(expanded.finish());
+  return text::replace_score_references(expanded.finish(), may_follow_view);
 }
 
 std::optional<std::int64_t> get_needed_count(std::span<const Field> stages) {

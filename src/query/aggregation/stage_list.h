@@ -16,8 +16,9 @@ std::string encode_stages(std::span<const Field> stages);
 bool starts_with_documents(DocumentView stages);
 
 // Returns `stages` with $count, $sortByCount, $bucket, $geoNear and $documents rewritten as the
-// stages that define them.
-Result<std::string> expand_stage_aliases(DocumentView stages, const QueryContext& context);
+// stages that define them, and with the result of text::replace_score_references.
+Result<std::string> expand_stage_aliases(DocumentView stages, const QueryContext& context,
+                                         bool may_follow_view = false);
 
 // Returns how many input documents `stages` use, if they start with $skip and $limit stages that
 // bound the number.

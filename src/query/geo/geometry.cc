@@ -61,6 +61,12 @@ class GeoJsonParser {
     return make_geometry_error("a geometry must have a GeoJSON type", value);
   }
 
+  Status add_center(ValueView value) {
+    const DocumentView object = value.is_document() ? value.as_document() : DocumentView();
+    RETURN_IF_ERROR(check_reference_system(object.get("crs")));
+    return add_point(object.get("coordinates"));
+  }
+
   Geometry take_geometry() { return std::move(geometry_); }
 
  private:
@@ -152,6 +158,13 @@ Result<Geometry> Geometry::parse(ValueView value) {
   }
   GeoJsonParser parser;
   RETURN_IF_ERROR(parser.add_object(value, true));
+  return parser.take_geometry();
+}
+
+Result<Geometry> Geometry::parse_center(ValueView value) {
+  if (has_legacy_form(value)) return parse(value);
+  GeoJsonParser parser;
+  RETURN_IF_ERROR(parser.add_center(value));
   return parser.take_geometry();
 }
 

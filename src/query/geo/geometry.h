@@ -42,6 +42,8 @@ struct Geometry {
   // Accepts further elements after a legacy pair, as MongoDB does in stored documents. Does not
   // check how the edges lie; see make_valid_shape.
   static Result<Geometry> parse(ValueView value);
+  // Parses one point. As in MongoDB, it ignores the `type` of a GeoJSON object.
+  static Result<Geometry> parse_center(ValueView value);
 
   bool is_point() const { return points.size() == 1 && !is_collection; }
   std::size_t count_vertices() const;

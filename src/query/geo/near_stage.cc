@@ -58,6 +58,18 @@ Status check_argument(const Field& argument) {
   return make_error(ErrorCode::bad_value, "$geoNear.{} is not supported", name);
 }
 
+Result<Value> evaluate_center(ValueView near, const QueryContext& context) {
+  ASSIGN_OR_RETURN(const Expression center, parse_expression(near, context));
+  // The variables of a join have no values yet, and any point serves to check the rest.
+  if (context.defers_constant_errors && near.payload().find("$$") != std::string_view::npos)
+    return Value(document::BsonType::array,
+                 Builder::make_array().append_int32("", 0).append_int32("", 0).finish());
+  if (center.kind != Expression::Kind::constant)
+    return make_error(ErrorCode{5860402}, "$geoNear.near must be a constant");
+  if (center.constant.view().is_container()) return Value(center.constant.view());
+  return make_error(ErrorCode{5860401}, "$geoNear.near must be a GeoJSON point or a legacy point");
+}
+
 // Returns {<key>: <operators of $near>}.
 std::string make_condition(DocumentView arguments, ValueView center) {
   Builder condition;
@@ -82,18 +94,13 @@ Status expand_near_stage(ValueView operand, const QueryContext& context, Builder
   for (const Field& argument : arguments) RETURN_IF_ERROR(check_argument(argument));
   if (arguments.get("near").is_missing())
     return make_error(ErrorCode{5860400}, "$geoNear requires 'near'");
-  ASSIGN_OR_RETURN(const Expression center, parse_expression(arguments.get("near"), context));
-  if (center.kind != Expression::Kind::constant)
-    return make_error(ErrorCode{5860402}, "$geoNear.near must be a constant");
-  if (!center.constant.view().is_container())
-    return make_error(ErrorCode{5860401},
-                      "$geoNear.near must be a GeoJSON point or a legacy point");
+  ASSIGN_OR_RETURN(const Value center, evaluate_center(arguments.get("near"), context));
   if (arguments.get("distanceField").is_missing())
     return make_error(ErrorCode{16606}, "$geoNear requires 'distanceField'");
   if (arguments.get("key").is_missing())
     return make_error(ErrorCode::not_implemented,
                       "$geoNear without 'key' is not supported in a view or a join");
-  const std::string bytes = make_condition(arguments, center.constant);
+  const std::string bytes = make_condition(arguments, center);
   const DocumentView condition(bytes);
   stages.begin_document("").begin_document("$match").begin_array("$and").append_document("",
                                                                                          condition);

@@ -51,8 +51,7 @@ Status parse_center(const Field& near, Proximity& proximity) {
   const DocumentView arguments = near.value.as_document();
   const ValueView nested = arguments.get("$geometry");
   ASSIGN_OR_RETURN(const Geometry center,
-                   Geometry::parse(nested.is_missing() ? near.value : nested));
-  if (!center.is_point()) return make_near_error(near, "requires a point");
+                   Geometry::parse_center(nested.is_missing() ? near.value : nested));
   proximity.center = center.points.front();
   if (!nested.is_missing()) {
     for (const Field& field : arguments) {

@@ -9,6 +9,8 @@
 #include "query/geo/region.h"
 #include "query/match/branch_index.h"
 #include "query/match/match_node.h"
+#include "query/path_values.h"
+#include "query/text/score_stages.h"
 #include "query/text/search.h"
 #include "query/validation/json_schema.h"
 #include "query/work_budget.h"
@@ -79,6 +81,11 @@ Result<bool> match_whole_document(const MatchNode& node, DocumentView document) 
   if (node.kind == MatchKind::near) return node.operands->proximity->matches(document, node.path);
   if (node.kind == MatchKind::expression)
     return evaluate_condition(*node.operands->expression, document);
+  std::string unscored;
+  if (node.operands->ignores_text_score) {
+    unscored = replace_path_value(document, text::score_field, {});
+    document = DocumentView(unscored);
+  }
   ASSIGN_OR_RETURN(const auto violation,
                    find_schema_violation(*node.operands->schema, document.as_value()));
   return !violation;

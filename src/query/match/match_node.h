@@ -66,6 +66,7 @@ struct MatchOperands {
   std::vector<std::int64_t> integers;
   std::optional<Expression> expression;
   std::shared_ptr<const JsonSchema> schema;
+  bool ignores_text_score = false;
   std::shared_ptr<const geo::Region> region;
   std::shared_ptr<const geo::Proximity> proximity;
   std::shared_ptr<const text::Search> search;

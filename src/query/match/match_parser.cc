@@ -10,6 +10,7 @@
 #include "query/match/branch_index.h"
 #include "query/match/match_node.h"
 #include "query/name_table.h"
+#include "query/text/score_stages.h"
 #include "query/text/search.h"
 #include "query/validation/json_schema.h"
 #include "query/work_budget.h"
@@ -416,10 +417,11 @@ Result<MatchNode> parse_clause(const Field& field, ExpressionPolicy policy) {
     }
     return MatchNode{.kind = name == "$alwaysTrue" ? MatchKind::all_of : MatchKind::any_of};
   }
-  if (name == "$jsonSchema") {
+  if (name == "$jsonSchema" || name == text::scored_schema_operator) {
     ASSIGN_OR_RETURN(JsonSchema schema, parse_json_schema(value));
     return make_leaf(MatchKind::schema, {},
-                     {.schema = std::make_shared<const JsonSchema>(std::move(schema))});
+                     {.schema = std::make_shared<const JsonSchema>(std::move(schema)),
+                      .ignores_text_score = name != "$jsonSchema"});
   }
   if (name == "$text") {
     if (policy.context == nullptr && !policy.skips_expressions)
@@ -460,7 +462,8 @@ bool has_value_operators(DocumentView condition) {
   const std::string_view name = condition.get_first_field().name;
   return name.starts_with('$') && !document::is_reference_field(name) &&
          find_by_name(logical_operators, name) == nullptr && name != "$expr" && name != "$where" &&
-         name != "$comment" && name != "$jsonSchema" && !name.starts_with("$always");
+         name != "$comment" && name != "$jsonSchema" && name != text::scored_schema_operator &&
+         !name.starts_with("$always");
 }
 
 Result<MatchNode> parse_condition(std::string_view path, ValueView condition, Collation collation) {

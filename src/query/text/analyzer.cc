@@ -25,7 +25,7 @@ struct Language {
 
 namespace {
 
-// A longer word is cut, so that its term fits in a key.
+// An index cuts a longer word, so that its term fits in a key.
 constexpr std::size_t max_word_bytes = 256;
 
 constexpr auto languages = std::to_array<Language>({
@@ -52,6 +52,13 @@ bool is_stop_word(std::string_view word, const Language& language) {
 
 std::string stem_word(std::string word, const Language& language) {
   if (language.code == "none") return word;
+  // Some stemmers take quadratic time. Folding never makes the word of an index this long.
+  constexpr std::size_t max_stemmed_bytes = 4 * max_word_bytes;
+  if (word.size() > max_stemmed_bytes) {
+    std::size_t offset = word.size() - max_stemmed_bytes;
+    while (U8_IS_TRAIL(word[offset])) ++offset;
+    return word.substr(0, offset) + stem_word(word.substr(offset), language);
+  }
   using Stemmer =
       std::unique_ptr<sb_stemmer, decltype([](sb_stemmer* owned) { sb_stemmer_delete(owned); })>;
   static thread_local std::array<Stemmer, languages.size()> stemmers;
@@ -134,18 +141,8 @@ void add_term(std::string_view word, const Language& language, Sensitivity sensi
   terms.push_back(sensitivity.to_diacritics ? std::move(term) : remove_diacritics(std::move(term)));
 }
 
-}  // namespace
-
-const Language* find_language(std::string_view name) {
-  const std::string lower_name = absl::AsciiStrToLower(std::string(name.substr(0, max_word_bytes)));
-  const auto* const language = std::ranges::find_if(languages, [&](const Language& each) {
-    return lower_name == each.code || lower_name == each.name;
-  });
-  return language == languages.end() ? nullptr : language;
-}
-
-std::vector<std::string> list_terms(std::string_view text, const Language& language,
-                                    Sensitivity sensitivity) {
+std::vector<std::string> analyze_text(std::string_view text, const Language& language,
+                                      Sensitivity sensitivity, std::size_t word_byte_limit) {
   std::vector<std::string> terms;
   const auto* const bytes = reinterpret_cast<const std::uint8_t*>(text.data());
   std::size_t word_start = 0;
@@ -161,12 +158,46 @@ std::vector<std::string> list_terms(std::string_view text, const Language& langu
     U8_NEXT(bytes, offset, text.size(), character);
     if (is_delimiter(character, language)) {
       end_word(offset);
-    } else if (offset - word_start <= max_word_bytes) {
+    } else if (offset - word_start <= word_byte_limit) {
       word_end = offset;
     }
   }
   end_word(text.size());
   return terms;
+}
+
+}  // namespace
+
+const Language* find_language(std::string_view name) {
+  const std::string lower_name = absl::AsciiStrToLower(std::string(name.substr(0, max_word_bytes)));
+  const auto* const language = std::ranges::find_if(languages, [&](const Language& each) {
+    return lower_name == each.code || lower_name == each.name;
+  });
+  return language == languages.end() ? nullptr : language;
+}
+
+std::vector<std::string> list_terms(std::string_view text, const Language& language,
+                                    Sensitivity sensitivity) {
+  return analyze_text(text, language, sensitivity, text.size());
+}
+
+std::vector<std::string> list_index_terms(std::string_view text, const Language& language) {
+  return analyze_text(text, language, {}, max_word_bytes);
+}
+
+bool is_language_term(const std::string& term) {
+  // Never destroyed, because background threads can outlive main.
+  static const auto* const terms = [] {
+    auto* const result = new absl::flat_hash_set<std::string>;
+    for (const Language& language : languages) {
+      const std::string names = fmt::format("{} {}", language.name, language.code);
+      for (const std::string& form : {names, absl::AsciiStrToUpper(names)}) {
+        for (std::string& each : list_index_terms(form, language)) result->insert(std::move(each));
+      }
+    }
+    return result;
+  }();
+  return terms->contains(term);
 }
 
 std::string fold_text(std::string_view text, const Language& language, Sensitivity sensitivity) {

@@ -23,6 +23,11 @@ struct Sensitivity {
 // Returns the stem of each word of `text`, in order.
 std::vector<std::string> list_terms(std::string_view text, const Language& language,
                                     Sensitivity sensitivity = {});
+// The same for an index, which holds the stem of only the first bytes of a long word.
+std::vector<std::string> list_index_terms(std::string_view text, const Language& language);
+
+// True for the index term of a language's name or code, in that language.
+bool is_language_term(const std::string& term);
 
 // Returns `text` without the differences that a search for a phrase ignores.
 std::string fold_text(std::string_view text, const Language& language, Sensitivity sensitivity);

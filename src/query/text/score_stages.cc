@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "query/aggregation/stage_analysis.h"
+#include "query/join/join.h"
 #include "query/path_values.h"
 #include "query/text/search.h"
 
@@ -11,22 +12,42 @@ namespace {
 
 using document::Builder;
 
-constexpr std::string_view score_field = "\x01textScore";
 constexpr std::string_view score_path = "$\x01textScore";
 constexpr ErrorCode score_unavailable{40218};
 
 class ScoreStage final : public Stage {
  public:
-  explicit ScoreStage(Search search) : search_(std::move(search)) {}
+  explicit ScoreStage(std::optional<Search> search) : search_(std::move(search)) {}
 
   Status push(DocumentView document) override {
-    ASSIGN_OR_RETURN(const double score, search_.compute_score(document));
-    return emit(DocumentView(replace_path_value(document, score_field, Value::make_double(score))));
+    if (!search_) return make_error(score_unavailable, "the text score requires a $text query");
+    ASSIGN_OR_RETURN(const std::optional<double> score, search_->compute_score(document));
+    return emit(DocumentView(
+        replace_path_value(document, score_field, score ? Value::make_double(*score) : Value())));
   }
 
  private:
-  Search search_;
+  std::optional<Search> search_;
 };
+
+// A stage without an effect. It ends a pipeline whose results keep their scores, if they have any.
+Field get_retaining_stage() {
+  static const std::string operand = Builder().append_string(score_field, score_path).finish();
+  return {"$set", DocumentView(operand).as_value()};
+}
+
+bool is_retaining_stage(const Field& stage) {
+  return stage.name == "$set" && stage.value.is_identical(get_retaining_stage().value);
+}
+
+bool drops_score(const Field& stage) {
+  return stage.name == "$group" || stage.name == "$facet" || stage.name == "$count" ||
+         stage.name == "$sortByCount" || stage.name.starts_with("$bucket");
+}
+
+void append_stage(const Field& stage, Builder& output) {
+  output.begin_document("").append_field(stage).end_nested();
+}
 
 bool is_score_reference(ValueView value) {
   const ValueView name = value.is_document() ? value.as_document().get("$meta") : ValueView();
@@ -35,14 +56,26 @@ bool is_score_reference(ValueView value) {
 }
 
 // The pipeline of a join has a search of its own.
-bool stage_reads_score(const Field& stage) {
-  if (stage.name == "$lookup")
-    return stage.value.is_document() && reads_score(stage.value.as_document().get("let"));
-  return stage.name != "$unionWith" && reads_score(stage.value);
+bool is_opaque(const Field& field, std::string_view parent_name) {
+  return field.name == "$literal" || field.name == "$jsonSchema" ||
+         (field.name == "pipeline" && (parent_name == "$lookup" || parent_name == "$unionWith"));
+}
+
+bool is_sorting_operator(std::string_view name) {
+  return name == "$setWindowFields" || name.starts_with("$top") || name.starts_with("$bottom");
+}
+
+bool field_reads_score(const Field& field) {
+  return is_score_reference(field.value) ||
+         (field.value.is_container() &&
+          std::ranges::any_of(field.value.as_document(), [&](const Field& child) {
+            return !is_opaque(child, field.name) && field_reads_score(child);
+          }));
 }
 
 // With `is_expression`, also hides the field from $$ROOT.
-void append_replaced(const Field& field, bool is_expression, Builder& output) {
+void append_replaced(const Field& field, bool is_expression, Builder& output,
+                     std::string_view parent_name = {}) {
   const auto& [name, value] = field;
   const bool is_root =
       value.is_string() && (value.as_string() == "$$ROOT" || value.as_string() == "$$CURRENT");
@@ -51,9 +84,11 @@ void append_replaced(const Field& field, bool is_expression, Builder& output) {
   } else if (is_root && is_expression) {
     output.begin_document(name).begin_document("$unsetField").append_string("field", score_field);
     output.append_value("input", value).end_nested().end_nested();
-  } else if (!value.is_container() || name == "$literal" || name == "pipeline") {
+  } else if (name == "$jsonSchema" && !is_expression) {
+    output.append_value(scored_schema_operator, value);
+  } else if (!value.is_container() || is_opaque(field, parent_name)) {
     output.append_field(field);
-  } else if (name == "$sort" || name == "sortBy") {
+  } else if (name == "$sort" || (name == "sortBy" && is_sorting_operator(parent_name))) {
     output.begin_nested(name, value.type());
     for (const Field& key : value.as_document())
       is_score_reference(key.value) ? output.append_int32(score_field, -1)
@@ -62,12 +97,52 @@ void append_replaced(const Field& field, bool is_expression, Builder& output) {
   } else {
     output.begin_nested(name, value.type());
     for (const Field& child : value.as_document())
-      append_replaced(child, is_expression || name == "$expr", output);
+      append_replaced(child, is_expression || name == "$expr", output, name);
     output.end_nested();
   }
 }
 
-Status append_stages(std::span<const Field> stages, Builder& output);
+// Divides a projection into its scores and its other fields, both with dotted paths.
+void split_projection(DocumentView fields, const std::string& prefix, Builder& scores,
+                      Builder& others) {
+  for (const auto& [name, value] : fields) {
+    const std::string path = prefix + std::string(name);
+    if (is_score_reference(value)) {
+      scores.append_value(path, value);
+    } else if (value.is_document() && field_reads_score({name, value}) &&
+               !value.as_document().get_first_field().name.starts_with('$')) {
+      split_projection(value.as_document(), path + ".", scores, others);
+    } else {
+      others.append_value(path, value);
+    }
+  }
+}
+
+// A $project that excludes fields cannot compute any, so a $set after it adds the scores.
+std::string separate_exclusions(std::span<const Field> stages) {
+  Builder output = Builder::make_array();
+  for (const Field& stage : stages) {
+    Builder scores;
+    Builder others;
+    if (stage.name == "$project" && stage.value.is_document() && field_reads_score(stage))
+      split_projection(stage.value.as_document(), "", scores, others);
+    const std::string other_bytes = others.finish();
+    const Field rest{"$project", DocumentView(other_bytes).as_value()};
+    // With `_id` alone, the scores make it an inclusion.
+    const auto is_other_field = [](const Field& field) { return field.name != "_id"; };
+    if (std::ranges::any_of(rest.value.as_document(), is_other_field) &&
+        !find_stage_effect(rest).lists_preserved_fields) {
+      append_stage(rest, output);
+      append_stage({"$set", DocumentView(scores.finish()).as_value()}, output);
+    } else {
+      append_stage(stage, output);
+    }
+  }
+  return output.finish();
+}
+
+Status append_stages(std::span<const Field> written_stages, Builder& output,
+                     bool retains_score = false);
 
 Status append_facets(DocumentView facets, Builder& output) {
   output.begin_document("$facet");
@@ -81,11 +156,25 @@ Status append_facets(DocumentView facets, Builder& output) {
   return {};
 }
 
+void append_retaining_union(ValueView operand, Builder& output) {
+  output.begin_document("$unionWith");
+  if (operand.is_string()) output.append_value("coll", operand);
+  const DocumentView arguments = operand.is_document() ? operand.as_document() : DocumentView();
+  for (const Field& argument : arguments) {
+    if (argument.name != "pipeline") output.append_field(argument);
+  }
+  const ValueView stages = arguments.get("pipeline");
+  output.begin_array("pipeline");
+  for (const Field& stage : stages.is_array() ? stages.as_document() : DocumentView())
+    output.append_value("", stage.value);
+  append_stage(get_retaining_stage(), output);
+  output.end_nested().end_nested();
+}
+
 // Appends a stage that passes the hidden field on.
 Status append_preserving_stage(const Field& stage, Builder& output) {
   const auto& [name, operand] = stage;
-  if (name == "$group" || name == "$facet" || name == "$count" || name == "$sortByCount" ||
-      name.starts_with("$bucket"))
+  if (drops_score(stage))
     return make_error(score_unavailable, "the text score is not available after {}", name);
   const DocumentView fields = operand.is_document() ? operand.as_document() : DocumentView();
   if (name == "$project" && operand.is_document() &&
@@ -99,18 +188,26 @@ Status append_preserving_stage(const Field& stage, Builder& output) {
     append_replaced({"input", name == "$replaceRoot" ? fields.get("newRoot") : operand}, true,
                     output);
     output.end_nested().end_nested();
+  } else if (name == "$unionWith") {
+    RETURN_IF_ERROR(parse_union_pipeline(operand));
+    append_retaining_union(operand, output);
   } else {
     append_replaced(stage, name != "$match", output);
   }
   return {};
 }
 
-// Appends `stages` for input with the hidden field, which their output lacks.
-Status append_stages(std::span<const Field> stages, Builder& output) {
-  const auto end = std::ranges::find_if(stages.rbegin(), stages.rend(), stage_reads_score).base();
+// Appends stages for input with the hidden field. Their output has it only with `retains_score`.
+Status append_stages(std::span<const Field> written_stages, Builder& output, bool retains_score) {
+  const std::string separated = separate_exclusions(written_stages);
+  ASSIGN_OR_RETURN(const std::vector<Field> stages, get_stage_fields(DocumentView(separated)));
+  const auto end =
+      retains_score
+          ? stages.end()
+          : std::ranges::find_if(stages.rbegin(), stages.rend(), field_reads_score).base();
   for (auto stage = stages.begin(); stage != end; ++stage) {
     output.begin_document("");
-    if (stage + 1 != end) {
+    if (retains_score || stage + 1 != end) {
       RETURN_IF_ERROR(append_preserving_stage(*stage, output));
     } else if (stage->name == "$facet" && stage->value.is_document()) {
       RETURN_IF_ERROR(append_facets(stage->value.as_document(), output));
@@ -119,10 +216,19 @@ Status append_stages(std::span<const Field> stages, Builder& output) {
     }
     output.end_nested();
   }
-  output.begin_document("").append_string("$unset", score_field).end_nested();
-  for (const Field& stage : std::span(end, stages.end()))
-    output.begin_document("").append_field(stage).end_nested();
+  if (!retains_score) append_stage({"$unset", Value::make_string(score_field)}, output);
+  for (const Field& stage : std::span(end, stages.end())) append_stage(stage, output);
   return {};
+}
+
+// Returns the first stage that was generated to take the score from its input, or the end.
+auto find_score_consumer(std::span<const Field> stages) {
+  const auto consumer = std::ranges::find_if(stages, [](const Field& stage) {
+    return stage.name == set_score_stage || is_retaining_stage(stage);
+  });
+  const bool is_unreachable = consumer != stages.end() && is_retaining_stage(*consumer) &&
+                              std::any_of(stages.begin(), consumer, drops_score);
+  return is_unreachable ? stages.end() : consumer;
 }
 
 ValueView find_search(const Field& stage) {
@@ -134,30 +240,35 @@ ValueView find_search(const Field& stage) {
 }  // namespace
 
 Result<StagePointer> parse_score_stage(ValueView operand, const QueryContext& context) {
+  if (operand.is_null()) return std::make_unique<ScoreStage>(std::nullopt);
   ASSIGN_OR_RETURN(Search search, Search::parse(operand, &context));
   return std::make_unique<ScoreStage>(std::move(search));
 }
 
-bool reads_score(ValueView specification) {
-  if (is_score_reference(specification)) return true;
-  return specification.is_container() &&
-         std::ranges::any_of(specification.as_document(), [](const Field& field) {
-           return field.name != "$literal" && field.name != "pipeline" && reads_score(field.value);
-         });
-}
+bool reads_score(ValueView specification) { return field_reads_score({"", specification}); }
 
-Result<std::string> replace_score_references(std::string stages) {
-  if (stages.find("$text") == std::string::npos) return stages;
+Result<std::string> replace_score_references(std::string stages, bool may_follow_view) {
+  if (stages.find("$text") == std::string::npos && stages.find("textScore") == std::string::npos)
+    return stages;
   ASSIGN_OR_RETURN(const std::vector<Field> fields, get_stage_fields(DocumentView(stages)));
-  const std::span<const Field> later_stages = std::span(fields).subspan(1);
-  if (!std::ranges::all_of(later_stages, &ValueView::is_missing, find_search))
+  if (!std::ranges::all_of(std::span(fields).subspan(1), &ValueView::is_missing, find_search))
     return make_error(ErrorCode{17313}, "$match with $text is only allowed as the first stage");
   const ValueView search = find_search(fields.front());
-  if (search.is_missing() || std::ranges::none_of(later_stages, stage_reads_score)) return stages;
+  const bool has_search = !search.is_missing();
+  const std::span<const Field> later_stages = std::span(fields).subspan(has_search ? 1 : 0);
+  const auto consumer = find_score_consumer(later_stages);
+  const bool has_consumer = consumer != later_stages.end();
+  if (has_consumer && consumer->name == set_score_stage && !consumer->value.is_null())
+    return stages;
+  const bool has_reference = std::ranges::any_of(later_stages, field_reads_score);
+  if (has_search ? !has_reference && !has_consumer : !has_reference || !may_follow_view)
+    return stages;
   Builder output = Builder::make_array();
-  output.begin_document("").append_field(fields.front()).end_nested();
-  output.begin_document("").append_value(set_score_stage, search).end_nested();
-  RETURN_IF_ERROR(append_stages(later_stages, output));
+  if (has_search) append_stage(fields.front(), output);
+  append_stage({set_score_stage, has_search ? search : document::null_value}, output);
+  RETURN_IF_ERROR(append_stages({later_stages.begin(), consumer}, output, has_consumer));
+  for (const Field& stage : std::span(has_consumer ? consumer + 1 : consumer, later_stages.end()))
+    append_stage(stage, output);
   return output.finish();
 }
 
@@ -167,15 +278,15 @@ std::string make_find_stages(const PipelinePlan& find) {
   for (const Field& field : DocumentView(find.projection))
     (is_score_reference(field.value) ? scores : others).append_field(field);
   Builder stages = Builder::make_array();
-  const auto append_stage = [&](std::string_view name, const std::string& operand) {
+  const auto append_operand = [&](std::string_view name, const std::string& operand) {
     if (!DocumentView(operand).empty())
       stages.begin_document("").append_document(name, DocumentView(operand)).end_nested();
   };
-  append_stage("$match", find.filter);
-  append_stage("$sort", find.sort);
+  append_operand("$match", find.filter);
+  append_operand("$sort", find.sort);
   if (find.limit) stages.begin_document("").append_int64("$limit", *find.limit).end_nested();
-  append_stage("$project", others.finish());
-  append_stage("$set", scores.finish());
+  append_operand("$project", others.finish());
+  append_operand("$set", scores.finish());
   return stages.finish();
 }
 

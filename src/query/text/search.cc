@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cmath>
 #include <cstring>
+#include <span>
 
 #include "document/json.h"
 #include "query/pinned_variables.h"
@@ -32,8 +33,8 @@ struct SearchSyntax {
     bool is_excluded = false;
     for (std::size_t offset = 0; offset < search.size(); ++offset) {
       const char character = search[offset];
-      const bool follows_space =
-          offset == 0 || absl::ascii_isspace(static_cast<unsigned char>(search[offset - 1]));
+      // As in MongoDB, other white space neither begins nor ends an exclusion.
+      const bool follows_space = offset == 0 || search[offset - 1] == ' ';
       if (!phrase_start && follows_space) is_excluded = character == '-';
       if (!is_excluded || !phrase_start)
         (is_excluded ? excluded_words : words).push_back(character);
@@ -54,6 +55,16 @@ struct SearchSyntax {
   std::vector<std::string_view> phrases;
   std::vector<std::string_view> excluded_phrases;
 };
+
+bool has_term(std::span<const TextIndex::IndexedString> strings,
+              const absl::flat_hash_set<std::string>& terms, Sensitivity sensitivity) {
+  return !terms.empty() &&
+         std::ranges::any_of(strings, [&](const TextIndex::IndexedString& string) {
+           return std::ranges::any_of(
+               list_terms(string.text, *string.language, sensitivity),
+               [&](const std::string& term) { return terms.contains(term); });
+         });
+}
 
 Status check_argument(const Field& argument) {
   const auto& [name, value] = argument;
@@ -96,7 +107,10 @@ Result<Search> Search::parse(ValueView operand, const QueryContext* context) {
 
 void Search::parse_words(std::string_view words, const Language& language) {
   const SearchSyntax syntax(words);
-  for (std::string& term : list_terms(syntax.words, language)) index_terms_.insert(std::move(term));
+  for (std::string& term : list_index_terms(syntax.words, language))
+    index_terms_.insert(std::move(term));
+  for (std::string& term : list_terms(syntax.words, language))
+    folded_terms_.insert(std::move(term));
   for (std::string& term : list_terms(syntax.words, language, sensitivity_))
     terms_.insert(std::move(term));
   for (std::string& term : list_terms(syntax.excluded_words, language, sensitivity_))
@@ -117,23 +131,24 @@ Result<Search::Strings> Search::list_strings(DocumentView document) const {
   return strings;
 }
 
+bool Search::is_indexed() const {
+  return index_ &&
+         !(index_->has_language_field() && std::ranges::any_of(index_terms_, is_language_term));
+}
+
 Result<bool> Search::matches(DocumentView document) const {
   ASSIGN_OR_RETURN(const Strings strings, list_strings(document));
-  const auto has_term = [&](const absl::flat_hash_set<std::string>& terms,
-                            Sensitivity sensitivity) {
-    return !terms.empty() &&
-           std::ranges::any_of(strings, [&](const TextIndex::IndexedString& string) {
-             return std::ranges::any_of(
-                 list_terms(string.text, *string.language, sensitivity),
-                 [&](const std::string& term) { return terms.contains(term); });
-           });
-  };
+  if (!has_term(strings, folded_terms_, {})) return false;
+  return matches_restrictions(strings);
+}
+
+Result<bool> Search::matches_restrictions(const Strings& strings) const {
   const bool is_sensitive = sensitivity_.to_case || sensitivity_.to_diacritics;
   // A term of the search can be a stop word in the document's language.
   Sensitivity sensitivity = sensitivity_;
   sensitivity.to_stop_words = true;
-  if (!has_term(index_terms_, {}) || (is_sensitive && !has_term(terms_, sensitivity)) ||
-      has_term(excluded_terms_, sensitivity)) {
+  if ((is_sensitive && !has_term(strings, terms_, sensitivity)) ||
+      has_term(strings, excluded_terms_, sensitivity)) {
     return false;
   }
   return matches_phrases(strings);
@@ -159,14 +174,14 @@ Result<bool> Search::matches_phrases(const Strings& strings) const {
 }
 
 // MongoDB's formula. Each repetition of a term in a string adds half as much as the one before.
-Result<double> Search::compute_score(DocumentView document) const {
+Result<std::optional<double>> Search::compute_score(DocumentView document) const {
   ASSIGN_OR_RETURN(const Strings strings, list_strings(document));
   double score = 0;
-  for (const auto& [text, weight, language] : strings) {
+  for (const auto& [text, weight, language, has_entries] : strings) {
     const std::vector<std::string> terms = list_terms(text, *language);
     absl::btree_map<std::string, int> counts;
     for (const std::string& term : terms) {
-      if (index_terms_.contains(term)) ++counts[term];
+      if (folded_terms_.contains(term)) ++counts[term];
     }
     for (const auto& [term, count] : counts) {
       const double frequency = 2 - std::ldexp(1, 1 - count);
@@ -174,7 +189,9 @@ Result<double> Search::compute_score(DocumentView document) const {
       score += weight * frequency * share * (equals_ignoring_case(text, term) ? 1.1 : 1);
     }
   }
-  return score;
+  if (score == 0) return std::nullopt;
+  ASSIGN_OR_RETURN(const bool is_match, matches_restrictions(strings));
+  return is_match ? std::optional(score) : std::nullopt;
 }
 
 Error make_missing_index_error() {

@@ -19,23 +19,28 @@ class Search {
   static Result<Search> parse(ValueView operand, const QueryContext* context);
 
   const std::optional<TextIndex>& get_index() const { return index_; }
-  // The index has one of these for each match.
+  // If is_indexed(), the index has one of these for each match.
   const absl::flat_hash_set<std::string>& get_index_terms() const { return index_terms_; }
+  bool is_indexed() const;
 
   // These charge match steps.
   Result<bool> matches(DocumentView document) const;
-  Result<double> compute_score(DocumentView document) const;
+  // Returns nullopt unless the document matches.
+  Result<std::optional<double>> compute_score(DocumentView document) const;
 
  private:
   using Strings = std::vector<TextIndex::IndexedString>;
 
   void parse_words(std::string_view words, const Language& language);
   Result<Strings> list_strings(DocumentView document) const;
+  // Requires strings with one of `folded_terms_`.
+  Result<bool> matches_restrictions(const Strings& strings) const;
   Result<bool> matches_phrases(const Strings& strings) const;
 
   std::optional<TextIndex> index_;
   Sensitivity sensitivity_;
   absl::flat_hash_set<std::string> index_terms_;
+  absl::flat_hash_set<std::string> folded_terms_;
   // With `sensitivity_`.
   absl::flat_hash_set<std::string> terms_;
   absl::flat_hash_set<std::string> excluded_terms_;

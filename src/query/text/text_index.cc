@@ -83,6 +83,12 @@ void TextIndex::append_options(document::Builder& specification) const {
       .append_int32("textIndexVersion", 3);
 }
 
+bool TextIndex::has_language_field() const {
+  return std::ranges::any_of(weights_, [&](const auto& weight) {
+    return weight.first == language_field_ || weight.first.ends_with("." + language_field_);
+  });
+}
+
 Result<std::vector<TextIndex::IndexedString>> TextIndex::list_strings(DocumentView document) const {
   std::vector<IndexedString> strings;
   RETURN_IF_ERROR(add_fields(document, "", default_language_, strings));
@@ -98,6 +104,10 @@ Status TextIndex::add_fields(DocumentView fields, const std::string& prefix,
                         "language override unsupported: {}={}", language_field_,
                         document::format_value(name));
     }
+    const auto weight = weights_.find(prefix.substr(0, max_path_bytes) + language_field_);
+    if (weight != weights_.end() && !weights_.contains(std::string(wildcard)))
+      strings.push_back(
+          {name.as_string(), static_cast<double>(weight->second), language, /*has_entries=*/false});
   }
   // Bounds the copies under a wildcard; parse_weights refuses a longer path.
   for (const auto& [name, value] : fields) {

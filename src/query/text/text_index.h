@@ -22,6 +22,9 @@ class TextIndex {
     std::string_view text;
     double weight = 1;
     const Language* language = nullptr;
+    // False for the field that names the language. It has no entries, since release 0.3.0 gave it
+    // none.
+    bool has_entries = true;
   };
 
   // `specification` is that of a whole index, normalized or not.
@@ -30,6 +33,8 @@ class TextIndex {
   // Appends the options in their normalized form.
   void append_options(document::Builder& specification) const;
   const Language& get_default_language() const { return *default_language_; }
+  // True if a string can lack entries.
+  bool has_language_field() const;
   // Fails if the document names an unknown language.
   Result<std::vector<IndexedString>> list_strings(DocumentView document) const;
 

@@ -105,17 +105,21 @@ Task<Result<std::string>> find_near_path(Context& context, std::string collectio
   if (catalog.collections().empty()) co_return make_namespace_not_found_error(collection_name);
   CO_ASSIGN_OR_RETURN(const auto indexes,
                       messages::parse_indexes(catalog.collections(0).metadata()));
-  std::set<std::string> paths;
+  std::set<std::string> planar_paths;
+  std::set<std::string> spherical_paths;
   for (const query::IndexSpecification& index : indexes) {
     for (const query::IndexField& field : index.fields) {
-      if (field.is_geospatial() && !index.is_hidden) paths.insert(field.path);
+      if (!field.is_geospatial() || index.is_hidden) continue;
+      const bool is_planar = field.derivation == query::IndexField::Derivation::planar_cells;
+      (is_planar ? planar_paths : spherical_paths).insert(field.path);
     }
   }
+  const std::set<std::string>& paths = planar_paths.empty() ? spherical_paths : planar_paths;
   if (paths.size() == 1) co_return *paths.begin();
-  co_return make_error(
-      ErrorCode::index_not_found,
-      "$geoNear without 'key' requires one field with a 2dsphere or 2d index, but {} has {}",
-      collection_name, paths.size());
+  co_return make_error(ErrorCode::index_not_found,
+                       "$geoNear without 'key' requires one field with a 2d index, or else with a "
+                       "2dsphere index, but {} has {}",
+                       collection_name, paths.size());
 }
 
 }  // namespace waybill::router

@@ -12,8 +12,9 @@ namespace waybill::router {
 Task<Result<std::string>> bind_text_index(Context& context, std::string collection_name,
                                           std::string let_variables) {
   CO_ASSIGN_OR_RETURN(const auto catalog, co_await list_collections(context, "", collection_name));
-  // The query then has no results.
-  if (catalog.collections().empty()) co_return let_variables;
+  // The query then has no results, or is bound again for the view's source.
+  if (catalog.collections().empty() || catalog.collections(0).metadata().is_view())
+    co_return let_variables;
   CO_ASSIGN_OR_RETURN(const auto indexes,
                       messages::parse_indexes(catalog.collections(0).metadata()));
   for (const query::IndexSpecification& index : indexes) {

@@ -62,9 +62,10 @@ Result<std::vector<Value>> list_term_values(const query::text::TextIndex& index,
   ASSIGN_OR_RETURN(const auto strings, index.list_strings(document));
   absl::flat_hash_set<std::string> known_terms;
   std::vector<Value> values;
-  for (const auto& [text, weight, language] : strings) {
+  for (const auto& [text, weight, language, has_entries] : strings) {
+    if (!has_entries) continue;
     RETURN_IF_ERROR(charge_key_derivation(text.size()));
-    for (const std::string& term : query::text::list_terms(text, *language)) {
+    for (const std::string& term : query::text::list_index_terms(text, *language)) {
       if (known_terms.insert(term).second) values.push_back(Value::make_string(term));
     }
   }
@@ -132,7 +133,7 @@ Result<std::vector<Value>> derive_values(const query::IndexSpecification& index,
 
 query::ValueBounds find_derived_bounds(const IndexField& field, const query::MatchNode& predicate) {
   if (!field.is_geospatial()) {
-    if (predicate.kind != MatchKind::text || !predicate.operands->search->get_index()) return {};
+    if (predicate.kind != MatchKind::text || !predicate.operands->search->is_indexed()) return {};
     std::vector<std::string> points;
     for (const std::string& term : predicate.operands->search->get_index_terms())
       points.push_back(document::encode_key(Value::make_string(term)));

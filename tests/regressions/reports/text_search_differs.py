@@ -90,9 +90,9 @@ check_answers(
         ),
         ("a tab before a hyphen", search_titles(["wet box", "wet"], "wet\t-box"), [0, 1]),
         (
-            "the Russian letter yo",
+            "the Russian letter yo, a listed difference: MongoDB's older stemmer finds only [1]",
             search_titles(["ёлки", "елки"], "елки", default_language="russian"),
-            [1],
+            [0, 1],
         ),
         (
             "an index on the field 'language'",

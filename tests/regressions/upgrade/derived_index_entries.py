@@ -1,4 +1,4 @@
-"""This release finds and removes the geospatial index entries of release 0.3.0.
+"""This release finds and removes the geospatial and text index entries of release 0.3.0.
 
 Until the upgrade is finalized, it adds none that release 0.3.0 could not remove.
 """
@@ -21,6 +21,12 @@ ODD_POLYGONS = [
     make_polygon([-100, 0], [-100, -90], [180, 0], [100, 0]),
 ]
 SMALL_TRIANGLE = make_polygon([13.4, 52.5], [13.400001, 52.5000001], [13.4000005, 52.500001])
+NOTES = [
+    {"_id": 0, "title": "x" * 300 + "a"},
+    {"_id": 1, "title": "x" * 300 + "b"},
+    {"_id": 2, "title": "caja", "language": "spanish"},
+    {"_id": 3, "title": "box"},
+]
 WORLD = {"shape": {"$geoWithin": {"$centerSphere": [[0, 0], math.pi]}}}
 
 
@@ -57,16 +63,30 @@ def count_refusals(client):
     return count
 
 
+def check_text_entries(notes):
+    def list_ids(words):
+        return sorted(note["_id"] for note in notes.find({"$text": {"$search": words}}))
+
+    assert list_ids(NOTES[0]["title"]) == [0]
+    assert list_ids("spanish box") == [2, 3]
+    assert notes.delete_many({}).deleted_count == len(NOTES)
+    assert list_ids(f"{NOTES[0]['title']} box caja") == []
+
+
 def case():
     shapes = [*ODD_POLYGONS, *generate_shapes()]
     with Cluster(shard_count=1, router_count=1, binary=get_release_binary("ac39d7a7")) as cluster:
         areas = cluster.connect().maps.areas
         areas.create_index([("shape", "2dsphere")])
         areas.insert_many({"shape": shape} for shape in shapes)
+        notes = areas.database.notes
+        notes.create_index([("title", "text"), ("language", "text")])
+        notes.insert_many(NOTES)
         cluster.run("stop")
         cluster.binary = WAYBILL
         cluster.run("start")
         client = cluster.connect()
+        check_text_entries(client.maps.notes)
         areas = client.maps.areas
         assert areas.count_documents(WORLD, hint="shape_2dsphere") == len(shapes) - 1
         assert areas.update_many({}, {"$set": {"zone": 1}}).modified_count == len(shapes)
