@@ -8,7 +8,7 @@ A client's collation could name only this binary's version of ICU, or 57.1.
 
 ## Fix
 
-A client's collation holds no keys, so any version number is replaced by the binary's. Stored metadata and requests between nodes still need the exact version.
+A new collection, view or index has no keys, so any version number is replaced by the binary's. The first fix did that for queries too, which the differential test refused: a query that asks for another order must fail.
 
 ## Test
 

@@ -66,7 +66,7 @@ std::vector<std::string> choose_part_bounds(const CollectionBackup& backup,
 Status update_collation_versions(routing::CollectionMetadata& metadata) {
   using document::DocumentView;
   ASSIGN_OR_RETURN(const auto collation,
-                   document::parse_requested_collation(DocumentView(metadata.collation())));
+                   document::parse_new_collation(DocumentView(metadata.collation())));
   metadata.set_collation(collation.format_specification());
   for (routing::IndexDefinition& definition : *metadata.mutable_indexes()) {
     const DocumentView specification(definition.specification());

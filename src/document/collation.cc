@@ -20,6 +20,7 @@
 namespace waybill::document {
 namespace {
 
+constexpr std::string_view mongodb_collation_version = "57.1";
 constexpr std::string_view simple_locale = "simple";
 
 struct CollatorCloser {
@@ -392,7 +393,10 @@ bool Collation::affects_value(ValueView value) {
 
 Status check_collation_version(DocumentView specification) {
   const ValueView version = specification.get("version");
-  if (!version.is_string() || version.as_string() == U_ICU_VERSION) return {};
+  if (!version.is_string() || version.as_string() == U_ICU_VERSION ||
+      version.as_string() == mongodb_collation_version) {
+    return {};
+  }
   return make_error(incompatible_collation_version,
                     "collation.version={} differs from this node's ICU " U_ICU_VERSION,
                     format_value(version));
@@ -404,18 +408,17 @@ Result<Collation> parse_current_collation(DocumentView specification) {
   return collation;
 }
 
-Result<Collation> parse_requested_collation(DocumentView specification) {
+Result<Collation> parse_new_collation(DocumentView specification) {
   const ValueView version = specification.get("version");
   const bool names_icu_version =
       version.is_string() && !version.as_string().empty() &&
       version.as_string().find_first_not_of("0123456789.") == std::string_view::npos;
   if (!names_icu_version) return parse_current_collation(specification);
-  Builder unversioned;
+  Builder current;
   for (const Field& field : specification) {
-    if (field.name != "version") unversioned.append_field(field);
+    if (field.name != "version") current.append_field(field);
   }
-  const std::string bytes = unversioned.append_string("version", U_ICU_VERSION).finish();
-  return Collation::parse(DocumentView(bytes));
+  return Collation::parse(DocumentView(current.append_string("version", U_ICU_VERSION).finish()));
 }
 
 }  // namespace waybill::document

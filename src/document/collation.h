@@ -43,14 +43,14 @@ class Collation {
 inline constexpr ErrorCode incompatible_collation_version{161};
 
 // Another version of ICU can give other sort keys. Fails if `specification` names one, so that keys
-// of two versions are never compared.
+// of two versions are never compared. MongoDB's own version counts as absent: it can only come from
+// a client or a dump, which hold no keys.
 Status check_collation_version(DocumentView specification);
 
 // Collation::parse after check_collation_version.
 Result<Collation> parse_current_collation(DocumentView specification);
 
-// For the specification of a client or a dump. They hold no keys, so it can name any version of
-// ICU.
-Result<Collation> parse_requested_collation(DocumentView specification);
+// For a collection, view or index that has no keys yet, so it can name any version of ICU.
+Result<Collation> parse_new_collation(DocumentView specification);
 
 }  // namespace waybill::document

@@ -147,7 +147,7 @@ TEST(CollationTest, StoredLocaleOfAnotherVersionAlwaysLoads) {
         make_document(fmt::format("{{'locale': '{}', 'version': '99.1'}}", locale));
     EXPECT_TRUE(Collation::parse(DocumentView(bytes)).ok()) << locale;
     EXPECT_FALSE(parse_current_collation(DocumentView(bytes)).ok()) << locale;
-    EXPECT_FALSE(parse_requested_collation(DocumentView(bytes)).ok()) << locale;
+    EXPECT_FALSE(parse_new_collation(DocumentView(bytes)).ok()) << locale;
   }
 }
 

@@ -370,7 +370,7 @@ Result<IndexSpecification> IndexSpecification::adopt_collation_version() const {
   if (check_collation_version().ok()) return *this;
   ASSIGN_OR_RETURN(
       const Collation collation,
-      document::parse_requested_collation(DocumentView(document).get("collation").as_document()));
+      document::parse_new_collation(DocumentView(document).get("collation").as_document()));
   return replace_collation(DocumentView(collation.format_specification()));
 }
 

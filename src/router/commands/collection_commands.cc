@@ -123,7 +123,10 @@ Task<Status> run_create(Context& context) {
   arguments.refuse_fields({"capped", "size", "max", "timeseries", "clusteredIndex",
                            "expireAfterSeconds", "changeStreamPreAndPostImages", "encryptedFields",
                            "storageEngine", "indexOptionDefaults"});
-  const document::Collation collation = arguments.get_collation().value_or(document::Collation());
+  const Result<document::Collation> parsed =
+      document::parse_new_collation(arguments.get_document("collation"));
+  if (!parsed.ok()) arguments.record_error(parsed.error());
+  const document::Collation collation = parsed.ok() ? *parsed : document::Collation();
   if (arguments.get_value("collation").is_identical(DocumentView().as_value()))
     arguments.record_error(make_error(ErrorCode{40414}, "create.collation.locale is required"));
   arguments.get_boolean_or_number("capped");

@@ -118,7 +118,7 @@ void Arguments::refuse_booleans(std::initializer_list<std::string_view> names) {
 std::optional<document::Collation> Arguments::get_collation() {
   const DocumentView specification = get_document("collation");
   if (specification.empty()) return std::nullopt;
-  Result<document::Collation> collation = document::parse_requested_collation(specification);
+  Result<document::Collation> collation = document::parse_current_collation(specification);
   if (collation.ok()) return *collation;
   record_error(std::move(collation).error());
   return std::nullopt;
