@@ -111,7 +111,7 @@ class MergeWriter {
   MergeWriter& operator=(const MergeWriter&) = delete;
   ~MergeWriter() { destroy_in_background(context_.services.runtime, std::move(preparation_)); }
 
-  bool has_begun() const { return has_begun_; }
+  bool may_have_written() const { return may_have_written_; }
 
   Task<Status> write_documents(std::vector<std::string> documents) {
     Preparation& preparation = *preparation_;
@@ -144,11 +144,12 @@ class MergeWriter {
   }
 
   Task<Status> execute_command(WriteCommand& command) {
-    has_begun_ = true;
     // The write path takes its collection from the request.
     context_.request.collection_name.swap(target_);
     const absl::Cleanup restore_name = [this] { context_.request.collection_name.swap(target_); };
-    co_return co_await execute_write(context_, command);
+    Status status = co_await execute_write(context_, command);
+    may_have_written_ |= std::ranges::any_of(command.statements, may_have_been_applied);
+    co_return status;
   }
 
   Error report_error(const messages::WriteError& error) {
@@ -213,7 +214,7 @@ class MergeWriter {
   bool bypasses_validation_;
   // Shared with the job of a step, which outlives this object if the command is cancelled.
   std::shared_ptr<Preparation> preparation_;
-  bool has_begun_ = false;
+  bool may_have_written_ = false;
 };
 
 Result<std::string> authorize_target(const Context& context, const MergeSpecification& merge,
@@ -264,9 +265,8 @@ Task<Status> run_merge_stage(Context& context, const QueryPlan& plan, DocumentSo
     status = co_await source.fetch_documents(context, 0, documents);
     if (status.ok()) status = co_await writer.write_documents(std::move(documents));
   }
-  // No driver may repeat the command, not even after a refusal for overload.
-  if (!status.ok() && writer.has_begun() && is_internal_code(status.error().code))
-    status.error().outcome_unknown = true;
+  // The error may not claim that nothing was applied, and no driver may repeat the command.
+  if (!status.ok() && writer.may_have_written()) status.error().outcome_unknown = true;
   co_return status;
 }
 
