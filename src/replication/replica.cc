@@ -99,6 +99,10 @@ HybridTime Replica::fix_next_entry_time() {
   return member_->get_leadership()->fix_next_entry_time();
 }
 
+bool Replica::has_ample_space() const {
+  return !is_primary() || member_->get_leadership()->has_ample_space();
+}
+
 bool Replica::has_capacity() const {
   return !is_primary() || member_->get_leadership()->has_capacity();
 }

@@ -87,6 +87,8 @@ class Replica {
 
   // False while too many entries are pending. Advisory: append_entry still succeeds.
   bool has_capacity() const;
+  // False on a primary whose every quorum has a member with a nearly exhausted disk.
+  bool has_ample_space() const;
   // Fails with `overloaded` at `deadline`, or with not_primary.
   Task<Status> wait_for_capacity(MonotonicTime deadline);
 

@@ -236,3 +236,59 @@ test('an operator ends a transaction whose coordinator has lost its data', async
   assert.equal(await countLostDecisions(), 0);
   assert.equal((await accounts.findOne({ _id: 100 })).balance, 101);
 });
+
+test('a router at its command limit makes the driver repeat whole transactions only', async (context) => {
+  const cluster = await startCluster({ settings: { ...settings, max_running_command_count: 2 } });
+  context.after(() => cluster.destroy());
+  const client = await cluster.connect({ router: 0, monitorCommands: true });
+  const accounts = await createAccounts(client, 'accounts', 2);
+  const blocker = await cluster.connect({ router: 0 });
+  const observer = await cluster.connect({ router: 1, retryReads: false });
+  const probe = await cluster.connect({ router: 0, retryReads: false });
+
+  /** Fills the router with waiting getMores, and returns the function that ends them. */
+  async function occupyRouter() {
+    const streams = [0, 1].map(() =>
+      blocker.db('bank').collection('signals').watch([], { maxAwaitTimeMS: 60_000 }),
+    );
+    let waitingCount = 0;
+    for (const stream of streams) {
+      stream.once('resumeTokenChanged', () => ++waitingCount);
+    }
+    const events = streams.map((stream) => stream.next());
+    await waitUntil('both streams wait', async () => {
+      if (waitingCount < 2) return false;
+      const error = await probe
+        .db('bank')
+        .command({ count: 'accounts' })
+        .catch((error) => error);
+      return error.code === 462;
+    });
+    return async () => {
+      await observer.db('bank').collection('signals').insertOne({});
+      await Promise.all(events);
+      await Promise.all(streams.map((stream) => stream.close()));
+    };
+  }
+
+  const statementNumbers = [];
+  client.on('commandStarted', ({ commandName, command }) => {
+    if (commandName === 'update') statementNumbers.push(Number(command.txnNumber));
+  });
+  let releaseRouter;
+  await client.withSession((session) =>
+    session.withTransaction(async () => {
+      const isRetry = releaseRouter !== undefined;
+      await releaseRouter?.();
+      await deposit(accounts, 0, -10, session);
+      if (!isRetry) releaseRouter = await occupyRouter();
+      await deposit(accounts, 100, 10, session);
+      // The commit is served nevertheless.
+      releaseRouter = await occupyRouter();
+    }),
+  );
+  await releaseRouter();
+  const [first] = statementNumbers;
+  assert.deepEqual(statementNumbers, [first, first, first + 1, first + 1]);
+  assert.deepEqual(await readBalances(accounts), [90, 110]);
+});

@@ -18,14 +18,26 @@ Duration SpaceAdmission::get_exhausted_duration() const {
   return context_.runtime.get_monotonic_time() - *exhaustion_time_;
 }
 
-bool SpaceAdmission::has_quorum(LogIndex index) const {
-  const std::optional<std::uint64_t> own_limit = context_.store.get_ballast()->find_log_limit();
+bool SpaceAdmission::has_limited_voter() const {
   const auto is_limited = [this](const FollowerProgress& follower) {
     return follower.log_limit_bytes && follower.is_voter && core_.is_available(follower);
   };
-  if (!own_limit && std::ranges::none_of(core_.find_primary_role()->followers, is_limited)) {
-    return true;
-  }
+  return context_.store.get_ballast()->find_log_limit() ||
+         std::ranges::any_of(core_.find_primary_role()->followers, is_limited);
+}
+
+bool SpaceAdmission::has_ample_space() const {
+  if (!has_limited_voter()) return true;
+  return is_quorum(core_.get_members(), [&](const std::string& name) {
+    const FollowerProgress* follower = core_.find_progress(name);
+    if (follower == nullptr) return !context_.store.get_ballast()->find_log_limit();
+    return core_.is_available(*follower) && !follower->log_limit_bytes;
+  });
+}
+
+bool SpaceAdmission::has_quorum(LogIndex index) const {
+  if (!has_limited_voter()) return true;
+  const std::optional<std::uint64_t> own_limit = context_.store.get_ballast()->find_log_limit();
   const EntryCache& cache = log_.get_cache();
   const auto has_space = [&](std::optional<std::uint64_t> limit_bytes, LogIndex durable_index) {
     if (!limit_bytes) return true;

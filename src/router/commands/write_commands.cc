@@ -187,8 +187,17 @@ class WriteOperation final : public Operation {
       break;
     }
     if (std::ranges::none_of(command_->statements, has_text_search)) co_return Status();
-    CO_ASSIGN_OR_RETURN(variables_, co_await bind_text_index(
-                                        context_, context_.request.collection_name, variables_));
+    Result<std::string> variables =
+        co_await bind_text_index(context_, context_.request.collection_name, variables_);
+    if (!variables.ok() && variables.error().code == ErrorCode::index_not_found &&
+        context_.request.transaction_number && !context_.transaction) {
+      const auto refusal = std::make_shared<const Error>(variables.error());
+      for (WriteStatement& statement : command_->statements) {
+        if (has_text_search(statement) && !statement.is_multi) statement.refusal = refusal;
+      }
+      co_return Status();
+    }
+    CO_ASSIGN_OR_RETURN(variables_, std::move(variables));
     command_->let_variables = DocumentView(variables_);
     co_return Status();
   }

@@ -74,7 +74,10 @@ Task<Result<Decision>> call_coordinator(Context& context, rpc::Method<Request, D
           record_evidence(services, ShardId{prepare.shard_id()}, prepare.set_id(), prepare.time());
       }
     }
-    if (decision.ok() || !is_internal_code(decision.error().code)) co_return decision;
+    if (decision.ok() || !is_internal_code(decision.error().code) ||
+        decision.error().code == ErrorCode::stale_users) {
+      co_return decision;
+    }
     services.shards.start_loading();
     co_await backoff.wait(services.runtime, deadline);
     if (services.runtime.get_monotonic_time() < deadline) continue;
@@ -96,9 +99,16 @@ Task<Result<Decision>> resolve_transaction(Context& context, RecoveryToken token
   co_return co_await call_coordinator(context, methods::resolve_transaction, request, token);
 }
 
+Status authorize_statements(const Context& context, const Transaction& transaction) {
+  for (const auto& [privilege, database] : transaction.required_privileges)
+    RETURN_IF_ERROR(auth::authorize(context, privilege, database));
+  return {};
+}
+
+// If the user may no longer commit, aborts the transaction unless an earlier commit has begun.
 Task<Result<Decision>> send_commit(Context& context, const Transaction& transaction) {
-  Decision decision;
   if (transaction.participants.empty()) {
+    Decision decision;
     decision.set_outcome(Decision::COMMITTED);
     decision.set_commit_time(to_underlying(transaction.snapshot_time));
     co_return decision;
@@ -107,20 +117,27 @@ Task<Result<Decision>> send_commit(Context& context, const Transaction& transact
   request.set_transaction_id(transaction.id);
   request.mutable_participants()->Add(transaction.participants.begin(),
                                       transaction.participants.end());
-  request.set_users_version(context.connection.login.users_version);
+  request.set_accepts_stale_users(true);
   const RecoveryToken token = RecoveryToken::make(transaction);
-  co_return co_await call_coordinator(context, methods::commit_transaction, request, token);
+  const MonotonicTime deadline = context.get_deadline();
+  while (authorize_statements(context, transaction).ok()) {
+    request.set_users_version(context.connection.login.users_version);
+    Result<Decision> decision =
+        co_await call_coordinator(context, methods::commit_transaction, request, token);
+    if (decision.ok() || decision.error().code != ErrorCode::stale_users) co_return decision;
+    const Result<bool> is_renewed =
+        co_await auth::recover_from_stale_users(context, decision.error(), deadline);
+    if (!is_renewed.ok() || !*is_renewed) break;
+  }
+  co_return co_await resolve_transaction(context, token);
 }
 
 Status authorize_commit(const Context& context, Transaction& transaction) {
   if (transaction.state != State::active) return {};
-  for (const auto& [privilege, database] : transaction.required_privileges) {
-    Status status = auth::authorize(context, privilege, database);
-    if (status.ok()) continue;
+  Status status = authorize_statements(context, transaction);
+  if (!status.ok())
     context.services.transactions->abort_transaction(transaction, "by the revocation of a role");
-    return status;
-  }
-  return {};
+  return status;
 }
 
 Error make_unknown_outcome_error(const Context& context) {
@@ -175,6 +192,8 @@ Task<Status> run_commit_transaction(Context& context) {
   if (transaction.state == State::committing) {
     CO_ASSIGN_OR_RETURN(const Decision decision, co_await send_commit(context, transaction));
     registry.finish_commit(transaction, decision);
+    if (transaction.state == State::aborted)
+      CO_RETURN_IF_ERROR(authorize_statements(context, transaction));
   }
   if (transaction.state == State::aborted) co_return make_aborted_error(transaction);
   if (transaction.state != State::committed) co_return make_unknown_outcome_error(context);

@@ -4,8 +4,10 @@
 
 #include <algorithm>
 
+#include "messages/change_reader.h"
 #include "messages/transaction_id.h"
 #include "messages/transaction_methods.h"
+#include "router/dispatch/config_calls.h"
 #include "router/dispatch/dispatcher.h"
 #include "router/transaction/session_transaction.h"
 #include "router/transaction/transaction_registry.h"
@@ -69,6 +71,36 @@ Task<Result<Reply>> call_snapshot(Context& context, Dispatcher& dispatcher,
   co_return reply;
 }
 
+// Fails if a shard has been removed since the snapshot's time, and with it its record of the names
+// that have ended.
+Task<Status> check_shard_removals(Context& context, std::string_view collection_name) {
+  constexpr std::uint32_t max_fetch_bytes = 512 * kibibyte;
+  Services& services = context.services;
+  const MonotonicTime deadline = context.get_deadline();
+  messages::ChangesRequest request;
+  request.set_scope(std::string(collection_name));
+  request.set_after_time(to_underlying(context.transaction->snapshot_time));
+  // The first request reads no entry, and has a confirmed primary's latest time.
+  std::optional<std::uint64_t> end_time;
+  while (!end_time || request.after_time() < *end_time) {
+    const Result<messages::ChangesReply> reply = co_await messages::fetch_changes(
+        services.runtime, services.rpc_client, services.config_client, request, deadline);
+    if (!reply.ok() && is_internal_code(reply.error().code)) co_return reply.error();
+    const auto is_removal = [](const messages::Change& change) {
+      return change.kind() == messages::Change::SHARD_REMOVAL;
+    };
+    if (!reply.ok() || std::ranges::any_of(reply->changes(), is_removal)) {
+      co_return make_error(ErrorCode::snapshot_unavailable,
+                           "a shard that may have held {} was removed after the snapshot began{}",
+                           collection_name, reply.ok() ? "" : ", or " + reply.error().message);
+    }
+    if (end_time) request.set_after_time(std::max(request.after_time(), reply->complete_time()));
+    if (!end_time) end_time = reply->complete_time();
+    request.set_max_bytes(max_fetch_bytes);
+  }
+  co_return Status();
+}
+
 // Fails if a collection of this name has been dropped or renamed since the snapshot's time.
 Task<Status> check_name_history(Context& context, std::string_view collection_name) {
   Services& services = context.services;
@@ -76,8 +108,9 @@ Task<Status> check_name_history(Context& context, std::string_view collection_na
   messages::CheckAbsentNameRequest request;
   request.set_snapshot_time(to_underlying(transaction.snapshot_time));
   request.set_name(std::string(collection_name));
+  // Any shard may have been an owner, also one that this router has not heard of.
+  CO_RETURN_IF_ERROR(co_await list_shards(context));
   std::vector<Task<Result<messages::TransactionAcknowledgement>>> calls;
-  // Any shard may have been an owner.
   for (const auto& [shard, state] : services.shards.get_shards()) {
     if (!state.is_listed) continue;
     calls.push_back(state.client->call_primary_idempotent(methods::check_absent_name, request,
@@ -85,7 +118,7 @@ Task<Status> check_name_history(Context& context, std::string_view collection_na
   }
   for (const auto& reply : co_await when_all(services.runtime, std::move(calls)))
     CO_RETURN_IF_ERROR(reply);
-  co_return Status();
+  co_return co_await check_shard_removals(context, collection_name);
 }
 
 }  // namespace

@@ -152,7 +152,10 @@ Task<Status> run_statement(Context& context) {
   }
   for (const auto& [privilege, database] : context.required_privileges)
     transaction->required_privileges.emplace(privilege, database);
-  RecoveryToken::make(*transaction).append_to_reply(context.reply);
+  // A driver keeps the last token that it receives, and this reply may follow that of a later
+  // write.
+  if (context.request.transaction.is_start || !transaction->participants.empty())
+    RecoveryToken::make(*transaction).append_to_reply(context.reply);
   context.operation_time = transaction->snapshot_time;
   co_return status;
 }

@@ -78,6 +78,9 @@ class KeylessAttempt {
   Task<Status> run_attempt();
 
  private:
+  // Such a statement is looked up only for its record: it may have run before a change of the
+  // catalog, as an upsert before the collection was sharded.
+  bool is_refused() const { return statement_.is_upsert || statement_.refusal; }
   messages::LocateRequest make_locate_request(const IntervalSet& intervals) const;
   // Returns the shards that can have a record of the statement, or run another attempt's write.
   std::vector<ShardId> select_owners(const IntervalSet& intervals) const;
@@ -127,9 +130,8 @@ Task<Status> KeylessAttempt::run_attempt() {
   } else if (start_time_ >= state_.poll_end_time) {
     CO_ASSIGN_OR_RETURN(attempt_, allocate_attempt(context_, command_));
   }
-  // An upsert is looked up only for its record: it may have run before the collection was sharded.
   IntervalSet intervals;
-  if (!statement_.is_upsert) {
+  if (!is_refused()) {
     KeyWindows keys =
         co_await KeyWindows::plan(context_.services.runtime, statement_.filter.bytes(),
                                   get_collation(statement_, view_), view_, false);
@@ -163,6 +165,7 @@ Task<Status> KeylessAttempt::run_attempt() {
   const bool can_write = co_await locate_candidate(owners, pending_intervals);
   if (!can_write) co_return {};
   dispatcher_.exclude_attempt_time();
+  if (statement_.refusal) statement_error_ = *statement_.refusal;
   if (statement_.is_upsert && !statement_error_) {
     statement_error_ = make_error(
         ErrorCode::shard_key_not_found,
@@ -170,7 +173,7 @@ Task<Status> KeylessAttempt::run_attempt() {
         context_.request.collection_name,
         document::format_value(view_.pattern->get_document().as_value()));
   }
-  if (statement_.is_upsert) {
+  if (is_refused()) {
     set_result(messages::make_failed_result(*std::move(statement_error_)));
     co_return {};
   }
@@ -220,7 +223,7 @@ messages::LocateRequest KeylessAttempt::make_locate_request(const IntervalSet& i
   request.set_allows_stale_search(true);
   request.set_queue_id(queue_id_);
   request.set_array_queue_id(array_queue_id_);
-  request.set_has_all_intervals(!statement_.is_upsert && !state_.search);
+  request.set_has_all_intervals(!is_refused() && !state_.search);
   copy_intervals(intervals, *request.mutable_intervals());
   request.mutable_filter()->assign(get_optional_bytes(statement_.filter));
   request.mutable_sort()->assign(get_optional_bytes(statement_.sort));
@@ -233,7 +236,12 @@ messages::LocateRequest KeylessAttempt::make_locate_request(const IntervalSet& i
 // Every attempt writes and records under a key of `intervals`, and a record moves with its key. One
 // that predates the shard key moves with every range.
 std::vector<ShardId> KeylessAttempt::select_owners(const IntervalSet& intervals) const {
-  if (statement_.is_upsert) return view_.table->get_owners();
+  if (statement_.kind == messages::STATEMENT_KIND_INSERT) {
+    // Successive attempts ask different owners, in case one is down.
+    const std::vector<ShardId> owners = view_.table->get_owners();
+    return {owners[command_.locate_round % owners.size()]};
+  }
+  if (is_refused()) return view_.table->get_owners();
   std::vector<ShardId> owners;
   for (const ShardPart& part :
        context_.services.partitioner.partition_intervals(*view_.table, intervals)) {

@@ -33,6 +33,9 @@ struct WriteStatement {
   std::shared_ptr<const std::string> near_sort;
   // For a large `document`: the result of copy_large_document, which the next encoding takes.
   std::string document_copy;
+  // Of a retryable write that the current catalog refuses. It becomes the result unless a shard has
+  // the record of an earlier attempt.
+  std::shared_ptr<const Error> refusal;
   // An attempt may have been applied, and no later one has been answered.
   bool is_in_doubt = false;
   // Its shard has refused it for lack of disk space, and has no retry record of it.

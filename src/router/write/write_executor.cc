@@ -312,9 +312,16 @@ Status WriteExecutor::refuse_upserts() {
 Result<std::optional<ShardId>> WriteExecutor::target_statement(const CollectionView& view,
                                                                std::size_t index,
                                                                messages::Statement& message) {
-  const WriteStatement& statement = command_.statements[index];
+  WriteStatement& statement = command_.statements[index];
   if (statement.kind == messages::STATEMENT_KIND_INSERT) {
     InsertEncoding encoding = encode_insert(command_, index, *view.pattern, message);
+    statement.refusal.reset();
+    // An earlier attempt may have preceded the shard key.
+    if (encoding.is_shard_key_error && !uses_pool() && !statement.is_in_doubt &&
+        view.table->get_metadata().is_sharded()) {
+      statement.refusal = std::make_shared<const Error>(std::move(encoding.origin).error());
+      return std::nullopt;
+    }
     // The shard key may be that of a stale table.
     needs_revalidation_ = encoding.is_shard_key_error && !view.has_same_keys(revalidated_view_);
     ASSIGN_OR_RETURN(const ShardKeyOrigin origin, std::move(encoding.origin));
@@ -325,7 +332,8 @@ Result<std::optional<ShardId>> WriteExecutor::target_statement(const CollectionV
     }
     return view.table->find_owner(message.key());
   }
-  if (statement.is_multi || is_keyless_upsert(statement, view)) return std::nullopt;
+  if (statement.is_multi || statement.refusal || is_keyless_upsert(statement, view))
+    return std::nullopt;
   encode_statement(command_, index, view, message);
   std::optional<query::PointKey> point =
       select_statement_key(statement, view, std::exchange(*message.mutable_key(), {}));
@@ -434,6 +442,10 @@ bool WriteExecutor::accept_reply(const ShardBatch& batch, Status status,
 
 Task<Status> WriteExecutor::run_alone(const CollectionView& view) {
   WriteStatement& statement = command_.statements[first_pending_index_];
+  if (statement.refusal) {
+    co_return co_await attempt_keyless_write(context_, dispatcher_, view, command_,
+                                             first_pending_index_, keyless_state_);
+  }
   if (statement.kind == messages::STATEMENT_KIND_INSERT) {
     co_return co_await agree_on_generated_values(view);
   }

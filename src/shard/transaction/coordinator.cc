@@ -2,6 +2,7 @@
 
 #include "messages/transaction_methods.h"
 #include "runtime/backoff.h"
+#include "shard/ownership/ownership_check.h"
 #include "shard/transaction/commit_entry.h"
 #include "shard/transaction/transaction_keys.h"
 #include "storage/store/range_reader.h"
@@ -72,10 +73,13 @@ Task<Result<Decision>> Coordinator::commit_transaction(messages::CommitTransacti
   resolution.set_coordinator_term(request.participants(0).term());
   TransactionPointer transaction = context_.transactions.find_transaction(request.transaction_id());
   if (transaction && transaction->is_active() &&
-      transaction->term == replication::Term{resolution.coordinator_term()} &&
-      !context_.catalog.get_users().is_stale(request.users_version())) {
-    context_.catalog.get_locks().begin_commit(*transaction);
-    tasks_.spawn(run_commit(std::move(transaction), std::move(request)));
+      transaction->term == replication::Term{resolution.coordinator_term()}) {
+    if (!context_.catalog.get_users().is_stale(request.users_version())) {
+      context_.catalog.get_locks().begin_commit(*transaction);
+      tasks_.spawn(run_commit(std::move(transaction), std::move(request)));
+    } else if (request.accepts_stale_users()) {
+      co_return make_stale_users_error(context_.options, request.users_version());
+    }
   }
   co_return co_await resolve_transaction(std::move(resolution));
 }
@@ -235,9 +239,9 @@ Task<> Coordinator::run_record_removals() {
       }
       return Status();
     };
-    Status status;
-    if (write_batch.lacks_capacity()) status = co_await write_batch.wait_for_capacity();
-    if (status.ok()) status = co_await write_batch.run_step(step, replication::Urgency::batched);
+    // A drop waits for these removals, so like it they need no capacity. Each follows a commit that
+    // had some.
+    const Status status = co_await write_batch.run_step(step, replication::Urgency::batched);
     if (!status.ok())
       co_await sleep_for(context_.runtime, context_.options.transaction_call_timeout);
   }

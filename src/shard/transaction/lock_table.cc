@@ -71,6 +71,11 @@ void LockTable::mark_prepared(Holder& holder, HybridTime prepare_time) {
   prepare_times_.emplace(prepare_time, &holder);
 }
 
+void LockTable::truncate_locks(Holder& holder, std::size_t lock_count) {
+  for (; holder.locks_.size() > lock_count; holder.locks_.pop_back())
+    locks_.erase(holder.locks_.back());
+}
+
 void LockTable::end_holder(Holder& holder) {
   if (std::exchange(holder.state_, State::ended) == State::prepared) {
     auto entry = prepare_times_.lower_bound(holder.prepare_time_);

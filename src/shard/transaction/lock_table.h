@@ -86,6 +86,8 @@ class LockTable {
   void add_lock(Holder& holder, std::string_view key);
   void begin_commit(Holder& holder);
   void mark_prepared(Holder& holder, HybridTime prepare_time);
+  // Releases all but the first `lock_count` of list_locked_keys().
+  void truncate_locks(Holder& holder, std::size_t lock_count);
   void end_holder(Holder& holder);
 
   bool is_behind_barrier(std::string_view key) const;

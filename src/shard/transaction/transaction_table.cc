@@ -129,7 +129,13 @@ Status TransactionTable::add_write(Transaction& transaction, WriteSet::Write wri
 
 Status TransactionTable::check_decision_space() const {
   // An entry also has change records and index entries.
-  return 2 * byte_count_ <= reserved_decision_bytes ? Status() : context_.store.check_free_space();
+  if (2 * byte_count_ <= reserved_decision_bytes) return {};
+  RETURN_IF_ERROR(context_.store.check_free_space());
+  if (context_.replica.has_ample_space()) return {};
+  return make_error(ErrorCode::out_of_disk_space,
+                    "a majority of {} lacks the disk space for transactions that write more than "
+                    "{} bytes",
+                    context_.replica.get_replica_set().name(), reserved_decision_bytes / 2);
 }
 
 void TransactionTable::discard_writes(Transaction& transaction) {
@@ -172,6 +178,7 @@ Status TransactionTable::apply_prepared_part(const Mutation& mutation) {
     prepared_count_.set_value(static_cast<std::int64_t>(locks.get_prepared_count()));
   }
   for (const std::string& key : part.locked_keys()) locks.add_lock(transaction, key);
+  transaction.applied_lock_count += part.locked_keys_size();
   transaction.logged_part_count =
       std::max(transaction.logged_part_count, ++transaction.applied_part_count);
   return {};
@@ -192,6 +199,8 @@ void TransactionTable::handle_step_down() {
       continue;
     }
     discard_writes(*transaction);
+    // The successor may lack the other parts, and grant their locks to another transaction.
+    context_.catalog.get_locks().truncate_locks(*transaction, transaction->applied_lock_count);
     transaction->term = {};
     transaction->logged_part_count = transaction->applied_part_count;
     transaction->is_resolving = transaction->is_finishing = false;

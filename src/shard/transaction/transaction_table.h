@@ -38,6 +38,8 @@ struct Transaction : LockTable::Holder {
   // The entry before its first part, once that is applied.
   replication::LogPosition preceding_position;
   std::uint32_t applied_part_count = 0;
+  // Of those parts, which list the locks in the order in which the primary took them.
+  std::size_t applied_lock_count = 0;
   // Includes the pending entries.
   std::uint32_t logged_part_count = 0;
   // A task of the primary is asking for the decision, or logging it.
@@ -75,7 +77,8 @@ class TransactionTable {
   // Fails if the write would exceed a limit.
   Status add_write(Transaction& transaction, WriteSet::Write write, storage::Value first_event,
                    std::span<const Mutation> index_entries);
-  // Fails on a full disk unless reserved_decision_bytes suffice to commit all write sets.
+  // Fails if the primary's disk or a quorum's is full, unless reserved_decision_bytes suffice to
+  // commit all write sets.
   Status check_decision_space() const;
   void discard_writes(Transaction& transaction);
 

@@ -39,7 +39,10 @@ class DocumentRestore {
                             .stage_item = skip_item,
                             .rules = {.is_restore = true},
                             .accept_run = std::bind_front(&DocumentRestore::accept_run, this)};
-    CO_RETURN_IF_ERROR(co_await load_documents(context_, target, std::move(items)));
+    if (Status status = co_await load_documents(context_, target, std::move(items)); !status.ok()) {
+      status.error().outcome_unknown |= has_accepted_run_;
+      co_return std::move(status).error();
+    }
     RestoreDocumentsReply reply;
     for (int index = 0; index < request_.write().statements_size(); ++index) {
       if (skipped_keys.contains(request_.write().statements(index).key()))
@@ -87,6 +90,7 @@ class DocumentRestore {
                                              get_document_key(*item),
                                              {std::ssize(*item->document), 1});
     }
+    has_accepted_run_ = true;
     return true;
   }
 
@@ -94,6 +98,7 @@ class DocumentRestore {
   const RestoreDocumentsRequest& request_;
   const messages::RequestHeader& header_;
   std::string prefix_;
+  bool has_accepted_run_ = false;
 };
 
 }  // namespace

@@ -129,6 +129,38 @@ class TransactionScenario : public Scenario {
     return client;
   }
 
+  // Returns the JSON of a resume token.
+  std::string open_stream() {
+    const CommandResult opened =
+        run_plain("{'aggregate': 'accounts', 'cursor': {}, 'pipeline': [{'$changeStream': {}}]}");
+    return document::to_json(
+        opened.get_reply().get_path("cursor.postBatchResumeToken").as_document());
+  }
+
+  std::vector<std::string> read_stream(const std::string& token) {
+    Session& session = connect_client(2).session;
+    CommandResult result = run_task(session.run_command(
+        transaction_database,
+        "{'aggregate': 'accounts', 'cursor': {'batchSize': 0}, 'pipeline': [{'$changeStream': "
+        "{'resumeAfter': " +
+            token + "}}]}",
+        CommandKind::unrepeated));
+    const std::string get_more =
+        fmt::sprintf("{'getMore': {'$numberLong': '%d'}, 'collection': 'accounts'}",
+                     result.get_integer("cursor.id"));
+    std::vector<std::string> events;
+    for (int count = 0; count < 3; ++count) {
+      result =
+          run_task(session.run_command(transaction_database, get_more, CommandKind::unrepeated));
+      EXPECT_TRUE(result.is_ok) << session.get_last_failure();
+      for (const auto& [index, event] :
+           result.get_reply().get_path("cursor.nextBatch").as_document()) {
+        events.emplace_back(event.as_document().bytes());
+      }
+    }
+    return events;
+  }
+
   void fail_over(const std::string& set_name) {
     Process& primary = wait_for_primary(set_name);
     primary.kill();
@@ -226,31 +258,12 @@ TEST_F(TransactionScenario, ABackupHasThePreparedHalfOfACommit) {
 }
 
 TEST_F(TransactionScenario, AStreamHasBothHalvesOfACommitAtOneTimeBeforeLaterWrites) {
-  const CommandResult opened =
-      run_plain("{'aggregate': 'accounts', 'cursor': {}, 'pipeline': [{'$changeStream': {}}]}");
-  const std::string token =
-      document::to_json(opened.get_reply().get_path("cursor.postBatchResumeToken").as_document());
+  const std::string token = open_stream();
   const auto read_events = [&] {
-    Session& session = connect_client(2).session;
-    CommandResult result = run_task(session.run_command(
-        transaction_database,
-        "{'aggregate': 'accounts', 'cursor': {'batchSize': 0}, 'pipeline': [{'$changeStream': "
-        "{'resumeAfter': " +
-            token + "}}]}",
-        CommandKind::unrepeated));
-    const std::string get_more =
-        fmt::sprintf("{'getMore': {'$numberLong': '%d'}, 'collection': 'accounts'}",
-                     result.get_integer("cursor.id"));
     std::vector<std::pair<std::int64_t, std::uint64_t>> events;
-    for (int count = 0; count < 3; ++count) {
-      result =
-          run_task(session.run_command(transaction_database, get_more, CommandKind::unrepeated));
-      EXPECT_TRUE(result.is_ok) << session.get_last_failure();
-      for (const auto& [index, event] :
-           result.get_reply().get_path("cursor.nextBatch").as_document()) {
-        events.emplace_back(event.as_document().get_path("documentKey._id").to_int64(),
-                            event.as_document().get("clusterTime").as_timestamp());
-      }
+    for (const std::string& event : read_stream(token)) {
+      events.emplace_back(DocumentView(event).get_path("documentKey._id").to_int64(),
+                          DocumentView(event).get("clusterTime").as_timestamp());
     }
     return events;
   };
@@ -262,8 +275,37 @@ TEST_F(TransactionScenario, AStreamHasBothHalvesOfACommitAtOneTimeBeforeLaterWri
   EXPECT_THAT(read_events(), IsEmpty());
   release_rules();
   ASSERT_THAT(read_balances(), ElementsAre(90, 110));
-  EXPECT_THAT(read_events(), ElementsAre(std::pair(1, commit_time), std::pair(0, commit_time),
+  EXPECT_THAT(read_events(), ElementsAre(std::pair(0, commit_time), std::pair(1, commit_time),
                                          std::pair(2, session.get_operation_time())));
+}
+
+TEST_F(TransactionScenario, AParticipantsSuccessorLogsTheEventOfEachWrite) {
+  ASSERT_TRUE(
+      run_plain("{" + format_update(2, "{'$set': {'owner': {'a': 1, 'b': 1}}}") + "}").is_ok);
+  const std::string token = open_stream();
+  hold_rule(intercept_requests(methods::finish_transaction.id, MessageAction::drop, "shard2"));
+  for (const char* participant : {"shard0", "shard1"})
+    hold_rule(
+        intercept_requests(methods::resolve_transaction.id, MessageAction::drop, participant));
+  TransactionClient& client = write_transfer();
+  for (const std::string& statement : {format_update(2, "{'$set': {'owner': {'a': 1, 'b': 2}}}"),
+                                       format_deposit(1, 5), format_deposit(0, -5)}) {
+    ASSERT_EQ(run_statement(client, statement), 0);
+  }
+  ASSERT_TRUE(run_task(client.send_commit(1)).is_ok);
+  for (const char* participant : {"shard0", "shard1"}) fail_over(participant);
+  release_rules();
+  ASSERT_THAT(read_balances(), ElementsAre(85, 115));
+  std::vector<std::int64_t> values;
+  for (const std::string& event : read_stream(token)) {
+    const document::Field field = DocumentView(event)
+                                      .get_path("updateDescription.updatedFields")
+                                      .as_document()
+                                      .get_first_field();
+    values.push_back(
+        (field.name == "owner" ? field.value.as_document().get("a") : field.value).to_int64());
+  }
+  EXPECT_THAT(values, ElementsAre(90, 110, 1, 115, 85));
 }
 
 TEST_F(TransactionScenario, AMoveAbortsAnActiveWriterAndRefusesAnEarlierSnapshot) {

@@ -1,9 +1,8 @@
-"""docs/clients.md: after the label `NoWritesPerformed`, an application may repeat its write.
+"""docs/clients.md: an application that needs to repeat a bulk write runs it in a transaction.
 
 Trigger: a driver sends a `bulk_write` of an update and an insert as two commands, and the insert's
-shard is down. The call fails with the second command's label, although the first was applied, so
-the application's repetition increments twice. The control inserts first.
-Corrected advice belongs in `can_repeat_call`.
+shard is down. The call fails with the second command's labels, and the application repeats it.
+Without a transaction, that increments twice. The control inserts first.
 """
 
 from harness import IS_CONTROL, Cluster, run_case
@@ -12,7 +11,12 @@ from pymongo.errors import OperationFailure
 
 
 def can_repeat_call(error):
-    return error.code == 462 or error.has_error_label("NoWritesPerformed")
+    return error.has_error_label("TransientTransactionError")
+
+
+def write_in_transaction(collection, requests):
+    with collection.database.client.start_session() as session, session.start_transaction():
+        collection.bulk_write(requests, session=session)
 
 
 def check_repetition():
@@ -32,16 +36,17 @@ def check_repetition():
         for member in members:
             cluster.kill_node(member)
         try:
-            parcels.bulk_write(requests)
+            write_in_transaction(parcels, requests)
         except OperationFailure as error:
             if not can_repeat_call(error):
-                return None
+                return f"the transaction failed with {error.details}"
         else:
             raise RuntimeError("bulk_write succeeded while shard1 was down")
         for member in members:
             cluster.start_node(member)
         cluster.wait_for_members("shard1")
-        parcels.bulk_write(requests)
+        with client.start_session() as session:
+            session.with_transaction(lambda session: parcels.bulk_write(requests, session=session))
         scan_count = parcels.find_one({"_id": 1})["scan_count"]
     return None if scan_count == 1 else f"scan_count={scan_count}, expected=1"
 

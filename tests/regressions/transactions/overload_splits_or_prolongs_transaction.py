@@ -5,6 +5,7 @@ statement must abort its transaction, and a driver may not repeat it alone. A st
 fields or name are invalid aborts its transaction too.
 """
 
+import select
 import socket
 import struct
 
@@ -15,23 +16,36 @@ from pymongo.errors import OperationFailure
 MAX_RUNNING_COMMAND_COUNT = 4
 
 
-def occupy_router(cluster):
+def send_command(connection, command):
+    body = bytes(5) + bson.encode({**command, "$db": "bank"})
+    connection.sendall(struct.pack("<4i", 16 + len(body), 1, 0, 2013) + body)
+
+
+def receive_reply(connection):
+    (size,) = struct.unpack("<i", connection.recv(4, socket.MSG_WAITALL))
+    return bson.decode(connection.recv(size - 4, socket.MSG_WAITALL)[17:])
+
+
+def occupy_router(cluster, is_read_refused):
     """Returns connections with a waiting getMore each. Closing one ends its command."""
-    connections = []
+    commands = {}
     for _ in range(MAX_RUNNING_COMMAND_COUNT):
         connection = socket.create_connection(("127.0.0.1", cluster.base_port))
-        connections.append(connection)
+        pipeline = [{"$changeStream": {}}]
+        send_command(connection, {"aggregate": "idle", "pipeline": pipeline, "cursor": {}})
+        cursor_id = bson.Int64(receive_reply(connection)["cursor"]["id"])
+        commands[connection] = {"getMore": cursor_id, "collection": "idle", "maxTimeMS": 120_000}
+        send_command(connection, commands[connection])
 
-        def send_command(command, connection=connection):
-            body = bytes(5) + bson.encode({**command, "$db": "bank"})
-            connection.sendall(struct.pack("<4i", 16 + len(body), 1, 0, 2013) + body)
+    def is_full():
+        # The read may have taken the place of a getMore.
+        for connection in select.select(list(commands), [], [], 0)[0]:
+            receive_reply(connection)
+            send_command(connection, commands[connection])
+        return is_read_refused()
 
-        send_command({"aggregate": "idle", "pipeline": [{"$changeStream": {}}], "cursor": {}})
-        (size,) = struct.unpack("<i", connection.recv(4, socket.MSG_WAITALL))
-        reply = bson.decode(connection.recv(size - 4, socket.MSG_WAITALL)[17:])
-        cursor_id = bson.Int64(reply["cursor"]["id"])
-        send_command({"getMore": cursor_id, "collection": "idle", "maxTimeMS": 120_000})
-    return connections
+    wait_until(is_full, "the router to refuse a read")
+    return list(commands)
 
 
 def find_failure(function, *arguments, **options):
@@ -58,8 +72,7 @@ def check_transactions():
         ]:
             assert find_failure(client.bank.command, command, session=sessions[name])
 
-        connections = occupy_router(cluster)
-        wait_until(lambda: find_failure(accounts.find_one), "the router to refuse a read")
+        connections = occupy_router(cluster, lambda: find_failure(accounts.find_one))
         violations = []
         error = find_failure(accounts.insert_one, {}, session=sessions["refused"])
         if error.details["errorLabels"] != ["SystemOverloadedError", "TransientTransactionError"]:
