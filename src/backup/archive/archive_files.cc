@@ -201,13 +201,17 @@ Result<std::uint64_t> estimate_archive(
   ASSIGN_OR_RETURN(const std::vector<ArchiveFile> files, list_files(file_system, set_directory));
   std::uint64_t stored_bytes = 0;
   std::uint64_t decoded_bytes = 0;
+  std::uint64_t skipped_count = 0;
   double sum = 0;
   // Of the last decoded frame.
   double sum_per_stored_byte = 0;
   const auto add_frame = [&](const ArchiveFile& file, const StoredFrame& stored) -> Result<bool> {
     bool is_continued = !file.has_only_first_frame_after(after_time);
     stored_bytes += stored.body.size();
-    if (stored.offset == 0 || decoded_bytes <= unsampled_bytes + stored_bytes / sampling_divisor) {
+    // The count limits how many frames get the ratio of one large frame.
+    if (stored.offset == 0 || decoded_bytes <= unsampled_bytes + stored_bytes / sampling_divisor ||
+        ++skipped_count == sampling_divisor) {
+      skipped_count = 0;
       ASSIGN_OR_RETURN(const ArchiveFrame frame, stored.decode());
       std::uint64_t frame_sum = 0;
       for (const messages::Change& change : frame.changes()) {

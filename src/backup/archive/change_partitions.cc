@@ -1,6 +1,5 @@
 #include "backup/archive/change_partitions.h"
 
-#include "backup/archive/document_replay.h"
 #include "base/bytes.h"
 #include "document/key_encoding.h"
 
@@ -79,11 +78,25 @@ Result<std::string> ChangePartitions::read_block(std::size_t index, std::uint64_
                     get_path(index), offset);
 }
 
-Status ChangePartitions::visit_partition(std::size_t index,
-                                         absl::FunctionRef<void(messages::Change)> visitor) {
+Result<messages::Change> ChangePartitions::read_change(std::size_t index, std::uint64_t offset,
+                                                       std::size_t size,
+                                                       std::uint64_t checksum) const {
+  ASSIGN_OR_RETURN(const auto file, file_system_.open_file(get_path(index), OpenMode::read_only));
+  ASSIGN_OR_RETURN(const std::string bytes, file->read_at(offset, size));
+  messages::Change change;
+  if (compute_checksum(bytes) == checksum && change.ParseFromString(bytes)) return change;
+  return make_error(ErrorCode::corruption, "{} is damaged at offset {}", get_path(index), offset);
+}
+
+Status ChangePartitions::visit_partition(
+    std::size_t index, std::uint64_t max_patch_bytes,
+    absl::FunctionRef<void(messages::Change, ChangeLoader)> visitor) {
   Partition& partition = partitions_[index];
   const std::scoped_lock lock(partition.mutex);
-  const auto visit_block = [&](std::string_view block) -> Status {
+  std::uint64_t patch_bytes = 0;
+  // `end_offset` is absent for the buffer, which is not in the file.
+  const auto visit_block = [&](std::string_view block,
+                               std::optional<std::uint64_t> end_offset) -> Status {
     while (!block.empty()) {
       const std::size_t size = load_little_endian<std::uint32_t>(block.data());
       messages::Change change;
@@ -91,18 +104,25 @@ Status ChangePartitions::visit_partition(std::size_t index,
           !change.ParseFromArray(block.data() + 4, static_cast<int>(size))) {
         return make_error(ErrorCode::corruption, "{} is damaged", get_path(index));
       }
-      visitor(std::move(change));
+      patch_bytes += change.patch().size();
+      ChangeLoader load;
+      if (end_offset && !change.patch().empty() && patch_bytes > max_patch_bytes) {
+        load = std::bind_front(&ChangePartitions::read_change, this, index,
+                               *end_offset - block.size() + 4, size,
+                               compute_checksum(block.substr(4, size)));
+      }
+      visitor(std::move(change), std::move(load));
       block.remove_prefix(4 + size);
     }
     return {};
   };
   for (std::uint64_t offset = 0; offset < partition.file_bytes;) {
     ASSIGN_OR_RETURN(const std::string block, read_block(index, offset));
-    RETURN_IF_ERROR(visit_block(block));
     offset += header_bytes + block.size();
+    RETURN_IF_ERROR(visit_block(block, offset));
   }
   if (partition.buffer.empty()) return {};
-  return visit_block(std::string_view(partition.buffer).substr(header_bytes));
+  return visit_block(std::string_view(partition.buffer).substr(header_bytes), std::nullopt);
 }
 
 Status ChangePartitions::remove_partition(std::size_t index) {

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "backup/archive/document_replay.h"
 #include "messages/changes.pb.h"
 #include "runtime/file_system.h"
 
@@ -30,7 +31,10 @@ class ChangePartitions {
   Status add_change(const messages::Change& change);
   // Makes the changes so far durable, but not the file's name. Returns the file's size.
   Result<std::uint64_t> sync_partition(std::size_t index);
-  Status visit_partition(std::size_t index, absl::FunctionRef<void(messages::Change)> visitor);
+  // One document's patches are all in one partition, so they can exceed any estimate. After the
+  // first `max_patch_bytes`, each therefore has a loader, which is valid until remove_partition.
+  Status visit_partition(std::size_t index, std::uint64_t max_patch_bytes,
+                         absl::FunctionRef<void(messages::Change, ChangeLoader)> visitor);
   Status remove_partition(std::size_t index);
 
  private:
@@ -44,6 +48,8 @@ class ChangePartitions {
   };
 
   std::string get_path(std::size_t index) const;
+  Result<messages::Change> read_change(std::size_t index, std::uint64_t offset, std::size_t size,
+                                       std::uint64_t checksum) const;
   // These two require the partition's mutex.
   Status write_block(std::size_t index);
   Result<std::string> read_block(std::size_t index, std::uint64_t offset) const;

@@ -26,14 +26,18 @@ std::string DocumentReplay::make_identity(const Change& change, bool is_rekeyed)
   return identity;
 }
 
-void DocumentReplay::add_change(Change change) {
+void DocumentReplay::add_change(Change change, ChangeLoader load) {
   const bool is_rekeyed = HybridTime{change.time()} >= rekey_time_;
   History& history =
       (is_rekeyed ? histories_ : early_histories_)[make_identity(change, is_rekeyed)];
   const Position position{change.time(), change.ordinal()};
   if (position < history.position) return;
   if (!change.patch().empty()) {
-    history.patches.emplace(position, std::move(*change.mutable_patch()));
+    if (load) {
+      history.patches.emplace(position, std::move(load));
+    } else {
+      history.patches.emplace(position, std::move(*change.mutable_patch()));
+    }
     return;
   }
   history.position = position;
@@ -42,8 +46,14 @@ void DocumentReplay::add_change(Change change) {
 }
 
 Result<std::string> DocumentReplay::resolve_history(History history) {
-  for (const auto& [position, patch] : history.patches) {
-    ASSIGN_OR_RETURN(history.document, shard::apply_patch(history.document, patch));
+  for (auto& [position, patch] : history.patches) {
+    Change change;
+    if (const auto* load = std::get_if<ChangeLoader>(&patch)) {
+      ASSIGN_OR_RETURN(change, (*load)());
+    } else {
+      change.set_patch(std::get<std::string>(std::move(patch)));
+    }
+    ASSIGN_OR_RETURN(history.document, shard::apply_patch(history.document, change.patch()));
   }
   return std::move(history.document);
 }

@@ -1,8 +1,9 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <string>
-#include <vector>
+#include <variant>
 
 #include "base/hybrid_clock.h"
 #include "base/result.h"
@@ -10,6 +11,9 @@
 #include "messages/changes.pb.h"
 
 namespace waybill::backup {
+
+// Reads a change again.
+using ChangeLoader = std::function<Result<messages::Change>()>;
 
 // Computes documents of one collection from their changes, which may be added in any order. It
 // keeps only each document's latest whole value and the patches after that one.
@@ -19,8 +23,9 @@ class DocumentReplay {
   DocumentReplay(document::ShardKeyPattern pattern, HybridTime rekey_time)
       : pattern_(std::move(pattern)), rekey_time_(rekey_time) {}
 
-  // A document of the backup is an INSERT at time zero, without a document_key.
-  void add_change(messages::Change change);
+  // A document of the backup is an INSERT at time zero, without a document_key. With `load`, a
+  // patch is not kept in memory, and `finish` reads it again.
+  void add_change(messages::Change change, ChangeLoader load = {});
   // Returns the documents by their document keys. Fails if a patch lacks its predecessor.
   Result<std::map<std::string, std::string>> finish();
 
@@ -30,7 +35,7 @@ class DocumentReplay {
     Position position;
     // No bytes if the document is absent at `position`.
     std::string document;
-    std::map<Position, std::string> patches;
+    std::map<Position, std::variant<std::string, ChangeLoader>> patches;
   };
 
   std::string make_identity(const messages::Change& change, bool is_rekeyed) const;

@@ -387,17 +387,19 @@ class RollForward : public std::enable_shared_from_this<RollForward> {
                                          document::DocumentView(backup.metadata().shard_key())));
       replays.try_emplace(incarnation, std::move(pattern), rekey_time);
     }
-    RETURN_IF_ERROR(partitions_->visit_partition(index, [&](Change change) {
-      DocumentReplay& replay = replays.at(change.incarnation());
-      replay.add_change(std::move(change));
-    }));
-    if (!options_.is_resumable) RETURN_IF_ERROR(partitions_->remove_partition(index));
+    RETURN_IF_ERROR(
+        partitions_->visit_partition(index, options_.replay_bytes / options_.thread_count,
+                                     [&](Change change, ChangeLoader load) {
+                                       DocumentReplay& replay = replays.at(change.incarnation());
+                                       replay.add_change(std::move(change), std::move(load));
+                                     }));
     std::map<std::uint64_t, Part> parts;
     for (auto& [incarnation, replay] : replays) {
       ASSIGN_OR_RETURN(const auto documents, replay.finish());
       if (documents.empty()) continue;
       ASSIGN_OR_RETURN(parts[incarnation], write_part(documents, incarnation, index));
     }
+    if (!options_.is_resumable) RETURN_IF_ERROR(partitions_->remove_partition(index));
     return parts;
   }
 
