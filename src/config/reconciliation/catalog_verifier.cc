@@ -9,6 +9,7 @@
 #include "config/topology/shard_registration.h"
 #include "config/topology/user_replication.h"
 #include "messages/shard_methods.h"
+#include "messages/shard_record.h"
 
 namespace waybill::config {
 namespace {
@@ -434,6 +435,8 @@ Task<Status> CatalogVerifier::send_version(ShardId shard, ShardState& state) {
   messages::ClaimShardRequest check = request;
   check.set_is_check(true);
   messages::ShardList list = make_shard_list(catalog);
+  *list.mutable_config_service() =
+      messages::make_shard_record(context_.log.get_replica().get_replica_set());
   const std::uint64_t list_checksum = compute_checksum(list.SerializeAsString());
   if (state.list_checksum != list_checksum) {
     list.set_config_set_id(get_config_set_id());

@@ -80,6 +80,8 @@ Status Catalog::apply_mutation(const Mutation& mutation) {
     for (const messages::ShardRecord& shard : record.shard_list().shards()) {
       if (shard.set_id() != 0) listed_shards_[shard.set_id()] = shard;
     }
+    const messages::ShardRecord& config = record.shard_list().config_service();
+    if (config.set_id() != 0) listed_shards_[config.set_id()] = config;
     return {};
   }
   if (key == logged_time_key) {

@@ -58,6 +58,7 @@ class Catalog {
   // False from the claim of a config service until the shard has logged a version of its catalog.
   bool has_catalog_version() const { return has_catalog_version_; }
   // Returns the last record of the replica set `set_id` that the shard has logged, or null.
+  // That set may be the config service.
   const messages::ShardRecord* find_listed_shard(std::uint64_t set_id) const;
   // True if recover-config has built the current catalog without the replica set `set_id`.
   bool is_omitted_by_recovery(std::uint64_t set_id) const;

@@ -7,6 +7,14 @@
 #include "shard/ownership/catalog.h"
 
 namespace waybill::shard {
+namespace {
+
+void update_members(replication::ReplicaSetClient& client, const messages::ShardRecord* record) {
+  if (record != nullptr && record->membership_version() > client.get_replica_set().version())
+    client.update_replica_set(messages::make_replica_set(*record));
+}
+
+}  // namespace
 
 replication::ReplicaSetClient& ShardPeers::get_client(const messages::ShardRecord& shard) {
   std::unique_ptr<replication::ReplicaSetClient>& client = clients_[{shard.id(), shard.set_id()}];
@@ -14,18 +22,17 @@ replication::ReplicaSetClient& ShardPeers::get_client(const messages::ShardRecor
     client = std::make_unique<replication::ReplicaSetClient>(
         context_.runtime, client_, messages::make_replica_set(shard), context_.options.client);
   }
-  for (const messages::ShardRecord* known :
-       {&shard, context_.catalog.find_listed_shard(shard.set_id())}) {
-    if (known != nullptr && known->membership_version() > client->get_replica_set().version())
-      client->update_replica_set(messages::make_replica_set(*known));
-  }
+  update_members(*client, &shard);
+  update_members(*client, context_.catalog.find_listed_shard(shard.set_id()));
   return *client;
 }
 
 replication::ReplicaSetClient& ShardPeers::get_config_client() {
   const Options& options = context_.options;
   if (!config_) config_.emplace(context_.runtime, client_, options.config_set, options.client);
-  config_->expect_set_id(context_.catalog.get_config_set_id());
+  const std::uint64_t set_id = context_.catalog.get_config_set_id();
+  config_->expect_set_id(set_id);
+  update_members(*config_, context_.catalog.find_listed_shard(set_id));
   return *config_;
 }
 

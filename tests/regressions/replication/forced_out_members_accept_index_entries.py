@@ -23,24 +23,11 @@ from partitioned_router import enter_network_namespace, run_nft
 
 enter_network_namespace()
 
-from fleet_support import FleetDeployment, list_events  # noqa: E402
+from fleet_support import FleetDeployment, cut_off, list_events  # noqa: E402
 from harness import IS_CONTROL, run_case, wait_until  # noqa: E402
 from pymongo.errors import DuplicateKeyError  # noqa: E402
 
 INSERT_COUNT, TRIAL_COUNT = 20, 3
-
-
-def cut_off(members, allows_inbound=False):
-    ports = "{ " + ", ".join(str(member.port) for member in members) + " }"
-    run_nft(
-        "flush ruleset\n"
-        "add table ip faults\n"
-        "add chain ip faults drops { type filter hook output priority 0; }\n"
-        f"add rule ip faults drops meta skgid != {ports} tcp dport {ports} "
-        f"{'accept' if allows_inbound else 'drop'}\n"
-        f"add rule ip faults drops meta skgid {ports} tcp sport != {ports} "
-        f"tcp dport != {ports} drop"
-    )
 
 
 def run_trial():
