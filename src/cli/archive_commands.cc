@@ -65,8 +65,15 @@ Status run_archive(const Arguments& arguments) {
     });
     node::HttpServer server(
         runtime, [&](const auto& request) { return serve_metrics(administrator, request); });
-    if (!arguments.metrics_address.empty())
+    if (!arguments.metrics_address.empty()) {
       RETURN_IF_ERROR(server.listen(arguments.metrics_address));
+      // Refusing to start would leave a gap in the archive.
+      if (!administrator.can_serve_clients()) {
+        WAYBILL_LOG(runtime, error, "metrics_certificate_missing",
+                    "no client can verify --metrics-address, because the read-only credential has "
+                    "no client.pem; issue it again with --read-only --host NAME");
+      }
+    }
     TaskGroup reloads(runtime);
     reloads.spawn(follow_credentials(administrator));
     return runtime.run_task(

@@ -120,10 +120,10 @@ void register_issue_command(CLI::App& app, int& exit_code) {
       ->required();
   CLI::App& kind = *command.add_option_group("kind", "Who uses them");
   kind.add_option("--host", arguments->host_names,
-                  "Names or addresses at which clients and monitoring reach the host's nodes");
+                  "Names or addresses at which clients and monitoring reach the host");
   kind.add_flag("--read-only", arguments->is_read_only,
                 "For backup, archive, cluster status and cluster can-stop");
-  kind.require_option(1);
+  kind.require_option(1, 2);
   set_action(command, exit_code, [arguments]() -> Status {
     RealRuntime runtime;
     RETURN_IF_ERROR(security::issue_credentials(runtime, arguments->source_directory,

@@ -116,6 +116,9 @@ Status Administrator::reload_credentials() {
   if (credentials) {
     validity_ = credentials->validity;
     monitoring_token_ = credentials->monitoring_token;
+    can_serve_clients_ =
+        !credentials->is_read_only ||
+        credentials->client_tls.certificate_file != credentials->internal_tls.certificate_file;
   }
   return {};
 }

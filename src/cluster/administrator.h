@@ -28,6 +28,8 @@ class Administrator {
   Status reload_credentials();
   // Empty without credentials.
   const std::string& get_monitoring_token() const { return monitoring_token_; }
+  // False for a read-only credential without client.pem, as release 0.3.0 issued them.
+  bool can_serve_clients() const { return can_serve_clients_; }
   rpc::Client& get_client() { return client_; }
   node::ClusterObserver& get_observer() { return observer_; }
 
@@ -115,6 +117,7 @@ class Administrator {
   RealRuntime runtime_;
   security::Validity validity_;
   std::string monitoring_token_;
+  bool can_serve_clients_ = true;
   rpc::Client client_;
   node::ClusterObserver observer_;
 };

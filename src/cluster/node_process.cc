@@ -192,6 +192,9 @@ Result<std::optional<security::Credentials>> enable_credentials(RealRuntime& run
   if (settings.credentials_directory.empty()) return std::nullopt;
   ASSIGN_OR_RETURN(security::Credentials credentials,
                    security::load_credentials(runtime, settings.credentials_directory));
+  // Outside the period, the host's clock may be what is wrong, and the callers report that.
+  if (check_validity(credentials.validity, runtime.read_host_clock()).ok())
+    RETURN_IF_ERROR(security::verify_credentials(runtime.get_file_system(), credentials));
   RETURN_IF_ERROR(enable_tls(runtime, credentials));
   return credentials;
 }

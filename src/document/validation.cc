@@ -129,6 +129,12 @@ bool exceeds_depth(DocumentView document, int level_count) {
   return false;
 }
 
+Status validate_depth(DocumentView document, int max_depth) {
+  if (!exceeds_depth(document, max_depth)) return {};
+  return make_error(ErrorCode::overflow, "document exceeds the maximum nesting depth of {}",
+                    max_depth);
+}
+
 // The only $-prefixed names allowed in an `_id` are those of a DBRef: $ref, then $id, then $db.
 Status validate_id_field_names(DocumentView document) {
   const bool is_reference = document.get("$ref").is_string() && !document.get("$id").is_missing();
@@ -179,9 +185,11 @@ Status validate_id(ValueView id) {
 }
 
 Status validate_stored_depth(DocumentView document) {
-  if (!exceeds_depth(document, max_stored_depth)) return {};
-  return make_error(ErrorCode::overflow, "document exceeds the maximum nesting depth of {}",
-                    max_stored_depth);
+  return validate_depth(document, max_stored_depth);
+}
+
+Status validate_result_depth(DocumentView document) {
+  return validate_depth(document, max_bson_depth);
 }
 
 Status validate_for_insert(DocumentView document) {

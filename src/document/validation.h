@@ -24,6 +24,9 @@ Status validate_id(ValueView id);
 
 // Checks that `document` is nested at most max_stored_depth levels.
 Status validate_stored_depth(DocumentView document);
+// Checks that `document` is nested at most max_bson_depth levels. Many functions recurse through a
+// document's levels, so each step that nests one document in another must check its result.
+Status validate_result_depth(DocumentView document);
 
 // Checks a well-formed document that a client inserts: its size, its depth and its `_id`.
 Status validate_for_insert(DocumentView document);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "document/validation.h"
 #include "query/aggregation/bucket_stages.h"
 #include "query/aggregation/finished_group_stages.h"
 #include "query/aggregation/stage.h"
@@ -119,6 +120,11 @@ Status Stage::emit(DocumentView document) {
   Status status = next_->push(document);
   if (!next_->is_suspended()) next_->upstream_bytes_ = 0;
   return status;
+}
+
+Status Stage::emit_nested(DocumentView document) {
+  RETURN_IF_ERROR(document::validate_result_depth(document));
+  return emit(document);
 }
 
 Pipeline::Pipeline(std::vector<std::unique_ptr<Stage>> stages) : stages_(std::move(stages)) {

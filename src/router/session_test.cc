@@ -2,7 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include "router/services.h"
 #include "router/testing/scripted_cluster.h"
+#include "router/transaction/transaction_registry.h"
 
 namespace waybill::router {
 namespace {
@@ -35,6 +37,22 @@ std::int64_t open_cursor(ScriptedCluster& cluster, std::string_view option) {
 std::string read_next_batch(ScriptedCluster& cluster, std::int64_t id) {
   return cluster.run_command(
       fmt::format("{{'getMore': {}, 'collection': 'a', 'batchSize': 1, 'lsid': {}}}", id, session));
+}
+
+TEST(RouterSessionTest, OneUsersTransactionsLockOutNoOtherUser) {
+  ScriptedCluster cluster;
+  Runtime& runtime = cluster.runtime;
+  Services services(runtime, {"cluster", "router", ""}, ScriptedCluster::make_config_set(), {});
+  const auto start_transactions = [&](const std::string& user_name) {
+    int count = 0;
+    while (services.transactions->start_transaction({user_name, std::to_string(count)}, 1).ok())
+      ++count;
+    return count;
+  };
+  EXPECT_EQ(start_transactions("first"), 100'000);
+  EXPECT_EQ(start_transactions("second"), 50'000);
+  cluster.world.run_for(3min);
+  EXPECT_EQ(start_transactions("second"), 100'000);
 }
 
 TEST(RouterSessionTest, RefreshKeepsACursorWithoutTimeoutOpen) {

@@ -132,6 +132,18 @@ Result<std::string> format_alternative_name(const std::string& host_name) {
   return "DNS:" + host_name;
 }
 
+Result<Extension> make_names_extension(const std::vector<std::string>& host_names) {
+  std::vector<std::string> names{"DNS:localhost", "IP:127.0.0.1", "IP:::1"};
+  for (const std::string& host_name : host_names) {
+    ASSIGN_OR_RETURN(names.emplace_back(), format_alternative_name(host_name));
+  }
+  return Extension{NID_subject_alt_name, absl::StrJoin(names, ",")};
+}
+
+int get_purpose(TlsRole role) {
+  return role == TlsRole::server ? X509_PURPOSE_SSL_SERVER : X509_PURPOSE_SSL_CLIENT;
+}
+
 // Saturates, because "no expiry" is written as the year 9999, which nanoseconds cannot hold.
 WallTime to_wall_time(const ASN1_TIME* time) {
   constexpr std::time_t max_seconds = Duration::max() / 1s;
@@ -174,13 +186,16 @@ KeyPair generate_authority() {
 
 Result<KeyPair> issue_node_certificate(const KeyPair& authority,
                                        const std::vector<std::string>& host_names) {
-  std::vector<std::string> names{"DNS:localhost", "IP:127.0.0.1", "IP:::1"};
-  for (const std::string& host_name : host_names) {
-    ASSIGN_OR_RETURN(names.emplace_back(), format_alternative_name(host_name));
-  }
+  ASSIGN_OR_RETURN(const Extension names, make_names_extension(host_names));
   return issue_certificate(authority, "Waybill node",
-                           {{NID_ext_key_usage, "serverAuth,clientAuth"},
-                            {NID_subject_alt_name, absl::StrJoin(names, ",")}});
+                           {{NID_ext_key_usage, "serverAuth,clientAuth"}, names});
+}
+
+Result<KeyPair> issue_monitoring_certificate(const KeyPair& authority,
+                                             const std::vector<std::string>& host_names) {
+  ASSIGN_OR_RETURN(const Extension names, make_names_extension(host_names));
+  return issue_certificate(authority, read_only_common_name,
+                           {{NID_ext_key_usage, "serverAuth"}, names});
 }
 
 Result<KeyPair> issue_read_only_certificate(const KeyPair& authority) {
@@ -192,7 +207,13 @@ bool is_read_only(std::string_view certificate_pem) {
   return !chain.empty() && is_read_only_certificate(*chain.front());
 }
 
-Status verify_certificate(std::string_view chain_pem, std::string_view authorities_pem) {
+bool is_role_permitted(std::string_view chain_pem, TlsRole role) {
+  const std::vector<Certificate> chain = parse_certificates(chain_pem);
+  return !chain.empty() && X509_check_purpose(chain.front().get(), get_purpose(role), 0) == 1;
+}
+
+Status verify_certificate(std::string_view chain_pem, std::string_view authorities_pem,
+                          TlsRole role) {
   const std::vector<Certificate> chain = parse_certificates(chain_pem);
   if (chain.empty()) return make_error(ErrorCode::bad_value, "the file has no certificate");
   const std::unique_ptr<X509_STORE, decltype(&X509_STORE_free)> store(X509_STORE_new(),
@@ -207,6 +228,7 @@ Status verify_certificate(std::string_view chain_pem, std::string_view authoriti
       X509_STORE_CTX_new(), X509_STORE_CTX_free);
   CHECK(X509_STORE_CTX_init(context.get(), store.get(), chain.front().get(), intermediates.get()) ==
         1);
+  CHECK(X509_STORE_CTX_set_purpose(context.get(), get_purpose(role)) == 1);
   if (X509_verify_cert(context.get()) == 1) return {};
   ERR_clear_error();
   return make_error(ErrorCode::bad_value, "{}",

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -35,10 +36,20 @@ Result<KeyPair> issue_node_certificate(const KeyPair& authority,
                                        const std::vector<std::string>& host_names);
 // No peer accepts it from a server. See Server::permit_read_only_callers.
 Result<KeyPair> issue_read_only_certificate(const KeyPair& authority);
+// For the HTTP port of a read-only credential's holder. No node accepts it from any peer.
+Result<KeyPair> issue_monitoring_certificate(const KeyPair& authority,
+                                             const std::vector<std::string>& host_names);
 
 bool is_read_only(std::string_view certificate_pem);
 
-// Fails unless the first certificate of `chain_pem` is valid now under one of `authorities_pem`.
-Status verify_certificate(std::string_view chain_pem, std::string_view authorities_pem);
+enum class TlsRole : std::uint8_t { client, server };
+
+// Whether the extensions of the first certificate of `chain_pem` permit `role`.
+bool is_role_permitted(std::string_view chain_pem, TlsRole role);
+
+// Fails unless the first certificate of `chain_pem` is valid for `role` now, under one of
+// `authorities_pem`.
+Status verify_certificate(std::string_view chain_pem, std::string_view authorities_pem,
+                          TlsRole role);
 
 }  // namespace waybill::security

@@ -73,6 +73,14 @@ Status create_directory(FileSystem& file_system, const std::string& directory,
   return {};
 }
 
+Status check_secret_files(const std::string& directory) {
+  for (const char* name : {"/authority-key.pem", "/node-key.pem", "/client-key.pem", "/root-user",
+                           "/root-password", "/monitoring-token"}) {
+    RETURN_IF_ERROR(check_secret_file(directory + name));
+  }
+  return {};
+}
+
 Result<KeyPair> read_authority(FileSystem& file_system, const std::string& directory) {
   KeyPair authority;
   ASSIGN_OR_RETURN(authority.certificate, read_file(file_system, directory + "/authority.pem"));
@@ -84,7 +92,6 @@ Result<KeyPair> read_authority(FileSystem& file_system, const std::string& direc
                       "credentials' in security.md",
                       key_path);
   }
-  RETURN_IF_ERROR(check_secret_file(key_path));
   ASSIGN_OR_RETURN(authority.key, read_file(file_system, key_path));
   return authority;
 }
@@ -112,6 +119,7 @@ Status issue_credentials(Runtime& runtime, const std::string& source_directory,
                          const std::string& directory, const std::vector<std::string>& host_names,
                          bool is_read_only) {
   FileSystem& file_system = runtime.get_file_system();
+  RETURN_IF_ERROR(check_secret_files(source_directory));
   ASSIGN_OR_RETURN(const KeyPair authority, read_authority(file_system, source_directory));
   ASSIGN_OR_RETURN(const KeyPair node, is_read_only
                                            ? issue_read_only_certificate(authority)
@@ -122,7 +130,11 @@ Status issue_credentials(Runtime& runtime, const std::string& source_directory,
                                                          {"/monitoring-token", ""}};
   ASSIGN_OR_RETURN(files.back().second,
                    read_file(file_system, source_directory + "/monitoring-token"));
-  if (!is_read_only) {
+  if (is_read_only) {
+    ASSIGN_OR_RETURN(const KeyPair server, issue_monitoring_certificate(authority, host_names));
+    files.emplace_back("/client.pem", server.certificate);
+    files.emplace_back("/client-key.pem", server.key);
+  } else {
     ASSIGN_OR_RETURN(std::string user, read_file(file_system, source_directory + "/root-user"));
     files.emplace_back("/root-user", std::move(user));
   }
@@ -145,18 +157,24 @@ Status verify_credentials(FileSystem& file_system, const Credentials& credential
   RETURN_IF_ERROR(TlsContext::create(credentials.client_tls, /*is_mutual=*/false));
   ASSIGN_OR_RETURN(const std::string chain, read_file(file_system, files.certificate_file));
   ASSIGN_OR_RETURN(const std::string authorities, read_file(file_system, files.authority_file));
-  const Status verified = verify_certificate(chain, authorities);
-  if (verified.ok()) return {};
-  return make_error(ErrorCode::bad_value, "{} is not valid under {}: {}", files.certificate_file,
-                    files.authority_file, verified.error().message);
+  Status verified = verify_certificate(chain, authorities, TlsRole::client);
+  if (verified.ok() && !credentials.is_read_only)
+    verified = verify_certificate(chain, authorities, TlsRole::server);
+  if (!verified.ok()) {
+    return make_error(ErrorCode::bad_value, "{} is not valid under {}: {}", files.certificate_file,
+                      files.authority_file, verified.error().message);
+  }
+  // Only clients know the authority of client.pem.
+  const std::string& client_file = credentials.client_tls.certificate_file;
+  if (client_file == files.certificate_file) return {};
+  ASSIGN_OR_RETURN(const std::string client_chain, read_file(file_system, client_file));
+  if (is_role_permitted(client_chain, TlsRole::server)) return {};
+  return make_error(ErrorCode::bad_value, "{} is not a certificate for a TLS server", client_file);
 }
 
 Result<Credentials> load_credentials(Runtime& runtime, const std::string& directory) {
   FileSystem& file_system = runtime.get_file_system();
-  for (const char* name : {"/authority-key.pem", "/node-key.pem", "/client-key.pem", "/root-user",
-                           "/root-password", "/monitoring-token"}) {
-    RETURN_IF_ERROR(check_secret_file(directory + name));
-  }
+  RETURN_IF_ERROR(check_secret_files(directory));
   Credentials credentials;
   credentials.internal_tls = {directory + "/node.pem", directory + "/node-key.pem",
                               directory + "/authority.pem"};

@@ -17,7 +17,7 @@
 //   root-user               record of the built-in user "root" in database "admin", in base64
 //   root-password           that user's password; nodes do not read it
 //   monitoring-token        password for the HTTP port
-//   client.pem, client-key.pem   optional; routers present these to clients instead of node.pem
+//   client.pem, client-key.pem   optional; the ports for clients and HTTP present these instead
 namespace waybill::security {
 
 struct Credentials {
@@ -37,7 +37,8 @@ Status generate_credentials(Runtime& runtime, const std::string& directory,
                             const std::vector<std::string>& host_names);
 
 // Creates `directory` with a new certificate, signed with the authority's key in
-// `source_directory`. It gets neither that key nor root-password. Blocks.
+// `source_directory`. It gets neither that key nor root-password. A read-only directory also gets
+// client.pem, for `host_names`. Blocks.
 Status issue_credentials(Runtime& runtime, const std::string& source_directory,
                          const std::string& directory, const std::vector<std::string>& host_names,
                          bool is_read_only);

@@ -72,6 +72,34 @@ TEST_F(CredentialsTest, ClientsVerifyTheServer) {
   EXPECT_FALSE(exchange_payload(Channel::client, own, Channel::client, distrusting));
 }
 
+TEST_F(CredentialsTest, NoNodeAcceptsTheMonitoringCertificate) {
+  using enum Channel;
+  const TlsFiles own = make_credentials("own").internal_tls;
+  ASSERT_TRUE(issue_credentials(runtime, directory + "own", directory + "reader", {}, true).ok());
+  const Credentials reader = *load_credentials(runtime, directory + "reader");
+  EXPECT_TRUE(verify_credentials(runtime.get_file_system(), reader).ok());
+  EXPECT_NE(reader.client_tls.certificate_file, reader.internal_tls.certificate_file);
+  EXPECT_TRUE(exchange_payload(internal, own, client, reader.internal_tls));
+  EXPECT_FALSE(exchange_payload(internal, own, client, reader.client_tls));
+  EXPECT_FALSE(exchange_payload(client, reader.client_tls, internal, own));
+}
+
+TEST_F(CredentialsTest, RefusesAClientCertificateThatNoServerCanPresent) {
+  make_credentials("own");
+  ASSERT_TRUE(issue_credentials(runtime, directory + "own", directory + "reader", {}, true).ok());
+  std::filesystem::copy_file(directory + "reader/node.pem", directory + "own/client.pem");
+  std::filesystem::copy_file(directory + "reader/node-key.pem", directory + "own/client-key.pem");
+  const Credentials credentials = *load_credentials(runtime, directory + "own");
+  EXPECT_FALSE(verify_credentials(runtime.get_file_system(), credentials).ok());
+}
+
+TEST_F(CredentialsTest, IssuesNothingFromADirectoryWithAnExposedSecret) {
+  make_credentials("own");
+  std::filesystem::permissions(directory + "own", std::filesystem::perms{0755});
+  std::filesystem::permissions(directory + "own/monitoring-token", std::filesystem::perms{0644});
+  EXPECT_FALSE(issue_credentials(runtime, directory + "own", directory + "host", {}, false).ok());
+}
+
 TEST_F(CredentialsTest, RefusesToOverwriteAndRefusesBadHosts) {
   const Credentials credentials = make_credentials("own");
   EXPECT_TRUE(has_privilege(credentials.root_user, Privilege::user_admin, "any"));

@@ -99,9 +99,7 @@ Status check_operation(const Catalog& catalog, const Operation& operation) {
     RETURN_IF_ERROR(require_active(*collection));
   }
   if (!collection->record.has_operation_error()) return {};
-  const messages::WriteError& error = collection->record.operation_error();
-  return Error{
-      .code = ErrorCode{error.code()}, .message = error.message(), .detail = error.details()};
+  return decode_operation_error(collection->record.operation_error());
 }
 
 Result<CommandRecord> find_move_outcome(const Catalog& catalog, CommandRecord record) {
@@ -134,7 +132,8 @@ void truncate_errors(ClusterRecord& cluster) {
       continue;
     messages::WriteError& error = *record.mutable_error();
     error.set_message(error.message().substr(0, max_error_bytes));
-    error.clear_details();
+    // See decode_operation_error.
+    if (!error.details().empty()) error.set_details(std::string(document::DocumentView().bytes()));
   }
 }
 

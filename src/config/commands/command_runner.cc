@@ -7,6 +7,7 @@
 
 #include "config/reconciliation/catalog_verifier.h"
 #include "config/topology/membership_monitor.h"
+#include "messages/users_version.h"
 
 namespace waybill::config {
 namespace {
@@ -112,6 +113,11 @@ Plan CommandRunner::plan_step(Attempt& attempt) {
 
 Plan CommandRunner::plan_start(Attempt& attempt) {
   const Command& command = attempt.command;
+  // Before every plan, because the command may have waited for an operation since the last one.
+  const std::uint64_t users_version = command.identity.users_version();
+  if (messages::is_users_version_stale(users_version,
+                                       context_.catalog.cluster.revocation_version()))
+    return messages::make_stale_users_error(users_version);
   const bool has_ticket = attempt.ticket.term() != 0;
   const bool is_first_plan = !std::exchange(attempt.has_planned, true);
   const bool has_waited = !attempt.deferral.ok();

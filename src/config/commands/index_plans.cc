@@ -354,9 +354,14 @@ Status prepare_indexes_for_sharding(const document::ShardKeyPattern& pattern,
 Status check_operation_outcome(const Collection& collection, std::uint64_t operation_id) {
   const CollectionRecord& record = collection.record;
   if (record.operation_id() != operation_id || !record.has_operation_error()) return {};
-  const messages::WriteError& error = record.operation_error();
-  return Error{
-      .code = ErrorCode{error.code()}, .message = error.message(), .detail = error.details()};
+  return decode_operation_error(record.operation_error());
+}
+
+Error decode_operation_error(const messages::WriteError& error) {
+  return {.code = ErrorCode{error.code()},
+          .message = error.message(),
+          .detail = std::string(error.details().empty() ? document::DocumentView().bytes()
+                                                        : std::string_view(error.details()))};
 }
 
 CollectionRecord& start_operation(const Catalog& catalog, const Collection& collection,

@@ -54,6 +54,10 @@ Status prepare_indexes_for_sharding(const document::ShardKeyPattern& pattern,
 // Returns the error of the collection's last operation if that is `operation_id`.
 Status check_operation_outcome(const Collection& collection, std::uint64_t operation_id);
 
+// Returns the error of an operation that shards ran on documents, which its message may quote. Its
+// detail is never empty, so that routers show it only to users who may read the collection.
+Error decode_operation_error(const messages::WriteError& error);
+
 // Adds to `change` the start of a re-keying or an index change, which aborts migrations.
 CollectionRecord& start_operation(const Catalog& catalog, const Collection& collection,
                                   CollectionRecord::State state, CatalogChange& change);

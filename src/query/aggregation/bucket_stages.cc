@@ -148,7 +148,7 @@ class BucketAutoStage final : public Stage {
     --remaining_bucket_count_;
     const std::string bounds =
         Builder().append_value("min", first_value_).append_value("max", max_value).finish();
-    return emit(DocumentView(
+    return emit_nested(DocumentView(
         replace_path_value(group_result_.get_document(), "_id", DocumentView(bounds).as_value())));
   }
 

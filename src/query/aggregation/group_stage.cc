@@ -56,7 +56,7 @@ class GroupStage final : public Stage {
       RETURN_IF_ERROR(spill_groups());
       RETURN_IF_ERROR(merge_spilled_group());
     }
-    return emit(DocumentView(encode_group(take_group(), specification_.emits_states)));
+    return emit_nested(DocumentView(encode_group(take_group(), specification_.emits_states)));
   }
 
   bool is_saturated() const override { return false; }

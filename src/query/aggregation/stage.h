@@ -57,6 +57,8 @@ class Stage {
   // Pushes `document` to the next stage. Each stage keeps its result until that call returns, so
   // this fails if those results together exceed a limit.
   Status emit(DocumentView document);
+  // As emit, for a result that nests values of the input more deeply than the input does.
+  Status emit_nested(DocumentView document);
   Stage& get_next() const { return *next_; }
 
  private:

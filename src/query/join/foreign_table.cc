@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "document/key_encoding.h"
+#include "document/validation.h"
 #include "query/aggregation/stage.h"
 #include "query/expression/expression.h"
 #include "query/path_values.h"
@@ -233,7 +234,10 @@ Result<std::string> attach_rows(DocumentView input, std::string_view path, Forei
     }
     array.append_document("", DocumentView(row));
   }
-  return replace_path_value(input, path, DocumentView(array.finish()).as_array_value());
+  std::string result =
+      replace_path_value(input, path, DocumentView(array.finish()).as_array_value());
+  RETURN_IF_ERROR(document::validate_result_depth(DocumentView(result)));
+  return result;
 }
 
 }  // namespace waybill::query

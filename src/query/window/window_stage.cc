@@ -57,7 +57,7 @@ class WindowStage final : public Stage {
                                               specification_.functions[index].output_path, result,
                                               max_output_document_bytes));
     }
-    RETURN_IF_ERROR(emit(evaluators_.empty() ? input : DocumentView(output)));
+    RETURN_IF_ERROR(emit_nested(evaluators_.empty() ? input : DocumentView(output)));
     is_finished_ = get_next().is_saturated();
     if (++emitted_count_ == partition_.size()) {
       evaluators_.clear();

@@ -16,17 +16,22 @@ Status authorize(const Context& context, security::Privilege privilege, std::str
 // Checks the privileges that the command has been granted again, against the cached users.
 Status renew_authorization(Context& context);
 
-// For a command that no shard checks: renews its authorization against the config service's users.
-// Only a stored user's first call in a command does anything.
+// For a result that no shard checks: renews the authorization against the config service's users.
+Task<Status> refresh_authorization(Context& context);
+// The same, but only the first call in a command does anything.
 Task<Status> confirm_authorization(Context& context);
+
+// Follows each failed call to the config service. It refreshes the authorization if `error` is
+// stale_users, or may quote a document that was written after a revocation.
+Task<Status> authorize_config_error(Context& context, const Error& error);
 
 // After a shard's stale_users: loads that shard's users and renews the authorization. Returns false
 // if the users are still those that the shard refused.
 Task<Result<bool>> recover_from_stale_users(Context& context, const Error& refusal,
                                             MonotonicTime deadline);
 
-// Removes the stored values that a failed command's `error` and details quote, unless the user may
-// read them.
+// Removes the message and the details of a failed command's `error` if they may quote documents
+// that the user may not read.
 void redact_error(Context& context, Error& error);
 
 // Command handlers.

@@ -26,16 +26,6 @@ Result<std::string_view> read_payload(Arguments& arguments) {
 
 }  // namespace
 
-void redact_error(Context& context, Error& error) {
-  if (error.code != ErrorCode::duplicate_key) return;
-  const std::string_view name = context.request.get_namespace();
-  if (authorize(context, security::Privilege::read, name.substr(0, name.find('.'))).ok()) return;
-  error.message = fmt::format(
-      "E11000 duplicate key error collection: {}; the key is shown only to users who may read it",
-      name);
-  context.error_details.clear();
-}
-
 Task<Status> run_sasl_start(Context& context) {
   Services& services = context.services;
   Arguments& arguments = context.request.arguments;

@@ -27,6 +27,13 @@ void adopt_current_users(Context& context) {
   login.users_version = is_stored ? users.get_version() : 0;
 }
 
+// A command of a user who may not read a collection reaches its documents only through an operation
+// of the config service, and each error of one has a detail. See decode_operation_error.
+bool may_quote_documents(const Error& error) {
+  return error.code == ErrorCode::duplicate_key ||
+         (!is_internal_code(error.code) && !error.detail.empty());
+}
+
 }  // namespace
 
 void begin_authorization(Context& context) {
@@ -54,13 +61,25 @@ Status renew_authorization(Context& context) {
   return {};
 }
 
+Task<Status> refresh_authorization(Context& context) {
+  if (context.connection.login.users_version == 0) co_return {};
+  CO_RETURN_IF_ERROR(co_await context.services.users.refresh(context.get_deadline()));
+  co_return renew_authorization(context);
+}
+
 Task<Status> confirm_authorization(Context& context) {
   Login& login = context.connection.login;
   if (login.users_version == 0 || login.is_command_confirmed) co_return {};
-  CO_RETURN_IF_ERROR(co_await context.services.users.refresh(context.get_deadline()));
-  CO_RETURN_IF_ERROR(renew_authorization(context));
+  CO_RETURN_IF_ERROR(co_await refresh_authorization(context));
   login.is_command_confirmed = true;
   co_return {};
+}
+
+Task<Status> authorize_config_error(Context& context, const Error& error) {
+  if (error.code != ErrorCode::stale_users && !may_quote_documents(error)) co_return {};
+  Status status = co_await refresh_authorization(context);
+  if (!status.ok()) status.error().outcome_unknown |= error.outcome_unknown;
+  co_return status;
 }
 
 Task<Result<bool>> recover_from_stale_users(Context& context, const Error& refusal,
@@ -72,6 +91,18 @@ Task<Result<bool>> recover_from_stale_users(Context& context, const Error& refus
     co_await users.load_from_shard(deadline, refusal.detail);
   CO_RETURN_IF_ERROR(renew_authorization(context));
   co_return users.get_version() != refused_version;
+}
+
+void redact_error(Context& context, Error& error) {
+  if (!may_quote_documents(error)) return;
+  const std::string_view name = context.request.get_namespace();
+  if (authorize(context, security::Privilege::read, name.substr(0, name.find('.'))).ok()) return;
+  error.message =
+      fmt::format("{} collection: {}; the details are shown only to users who may read it",
+                  error.code == ErrorCode::duplicate_key ? "E11000 duplicate key error"
+                                                         : "an operation failed on",
+                  name);
+  context.error_details.clear();
 }
 
 }  // namespace waybill::router::auth

@@ -58,6 +58,7 @@ Task<Result<Measurement>> measure_name(Context& context, std::string_view name,
   // Like a scan without a filter, which it usually precedes, this waits and is not refused.
   context.admission.is_bulk = true;
   Dispatcher dispatcher(context, name);
+  dispatcher.allow_entry_collection();
   while (true) {
     CO_ASSIGN_OR_RETURN(const CollectionView view, co_await dispatcher.begin_attempt());
     if (!view.exists()) co_return Measurement();

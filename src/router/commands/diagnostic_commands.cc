@@ -1,5 +1,6 @@
 #include <array>
 
+#include "router/auth/auth.h"
 #include "router/commands/command_table.h"
 #include "router/commands/handlers.h"
 #include "security/scram.h"
@@ -166,6 +167,10 @@ Task<Status> run_cluster_status(Context& context) {
   const auto& describe_cluster = context.services.options.describe_cluster;
   if (!describe_cluster) co_return make_unknown_command_error(context.request.name);
   const std::string description = co_await describe_cluster();
+  // It must also answer while neither the config service nor a shard does.
+  if (context.connection.login.users_version != 0)
+    std::ignore = co_await context.services.users.try_refresh();
+  CO_RETURN_IF_ERROR(auth::renew_authorization(context));
   context.reply.append_fields(DocumentView(description));
   co_return {};
 }

@@ -286,6 +286,7 @@ Task<Status> run_get_shard_version(Context& context) {
   const std::string& name = context.request.collection_name;
   context.request.arguments.refuse_fields({"fullMetadata"});
   CO_RETURN_IF_ERROR(context.request.arguments.finish());
+  CO_RETURN_IF_ERROR(co_await auth::confirm_authorization(context));
   CO_ASSIGN_OR_RETURN(const CollectionView view, co_await revalidate_collection(context, name));
   if (!view.exists() || !view.table->get_metadata().is_sharded()) {
     co_return make_not_sharded_error(name);

@@ -29,7 +29,11 @@ Task<Result<Reply>> call_config(Context& context, rpc::Method<Request, Reply> me
     const MonotonicTime start_time = services.runtime.get_monotonic_time();
     const MonotonicTime attempt_deadline =
         std::min(deadline, start_time + services.options.config_attempt_timeout);
+    if constexpr (is_command)
+      call.get_identity().set_users_version(context.connection.login.users_version);
     Result<Reply> reply = co_await call.call_primary(attempt_deadline);
+    if (!reply.ok())
+      CO_RETURN_IF_ERROR(co_await auth::authorize_config_error(context, reply.error()));
     const MonotonicTime now = services.runtime.get_monotonic_time();
     context.profile.config_time += now - start_time;
     if (reply.ok() || !is_internal_code(reply.error().code) ||
@@ -38,7 +42,7 @@ Task<Result<Reply>> call_config(Context& context, rpc::Method<Request, Reply> me
     }
     if (is_command && now < attempt_deadline && messages::is_progress_report(reply.error())) {
       deadline = context.get_deadline(now);
-    } else {
+    } else if (reply.error().code != ErrorCode::stale_users) {
       co_await sleep_until(services.runtime,
                            std::min(deadline, now + services.options.maximum_backoff));
     }

@@ -139,7 +139,9 @@ Task<Result<CollectionView>> Dispatcher::wait_for_attempt() {
 
 bool Dispatcher::try_begin_attempt(CollectionView& view) {
   Services& services = context_.services;
-  if (prepared_view_) {
+  if (is_collection_hidden_) {
+    view = {};
+  } else if (prepared_view_) {
     view = *std::exchange(prepared_view_, std::nullopt);
   } else if (!attempt_status_.ok() || attempt_start_time_ >= deadline_ ||
              services.runtime.should_force_slow_path() ||

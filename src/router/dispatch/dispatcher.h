@@ -6,6 +6,7 @@
 
 #include "messages/shard_methods.h"
 #include "router/context.h"
+#include "router/protocol/namespace_name.h"
 #include "router/protocol/operation.h"
 #include "router/transaction/snapshot_calls.h"
 #include "runtime/await_calls.h"
@@ -92,8 +93,12 @@ class Dispatcher {
     replication::ReplicaSetClient::Call call_;
   };
 
-  // `collection_name` must outlive the dispatcher.
+  // `collection_name` must outlive the dispatcher. A collection of `config` appears to be absent,
+  // because the only ones that shards store hold global indexes' entries, which are other
+  // databases' values.
   Dispatcher(Context& context, std::string_view collection_name);
+  // Lifts that rule, for requests whose replies and errors give the client no entry.
+  void allow_entry_collection() { is_collection_hidden_ = false; }
 
   // Returns the table for the next attempt. After a recorded failure it first refreshes the table
   // or backs off, and returns the failure if it is final or the deadline has passed. The view is
@@ -212,6 +217,7 @@ class Dispatcher {
 
   Context& context_;
   std::string_view collection_name_;
+  bool is_collection_hidden_ = is_config_collection(collection_name_);
   MonotonicTime progress_time_;
   MonotonicTime deadline_;
   MonotonicTime attempt_start_time_;

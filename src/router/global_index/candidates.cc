@@ -80,7 +80,9 @@ class Lookup {
       : context_(context),
         plan_(choice.plan),
         max_entry_count_(max_entry_count),
-        dispatcher_(context, choice.index->entry_collection_name) {}
+        dispatcher_(context, choice.index->entry_collection_name) {
+    dispatcher_.allow_entry_collection();
+  }
 
   // Fails with namespace_not_found if the index has been dropped.
   Task<Result<Pass>> read_pass(PassKind kind) {

@@ -106,7 +106,12 @@ Status admit_command(const wire::Message& message, Context& context, const Comma
   if (command->has_trait(CommandTrait::handshake)) record_client_metadata(context);
   if (request.is_api_strict) RETURN_IF_ERROR(check_stable_api(*command, request));
   if (!command->has_trait(CommandTrait::writes_documents)) request.write_timeout.reset();
-  RETURN_IF_ERROR(auth::authorize(context, command->privilege, request.database));
+  // A transaction outlives its connection, even if its only statement is `hello`.
+  const bool needs_only_login =
+      command->privilege == security::Privilege::none && request.uses_snapshot();
+  RETURN_IF_ERROR(auth::authorize(
+      context, needs_only_login ? security::Privilege::authenticated : command->privilege,
+      request.database));
   RETURN_IF_ERROR(resolve_target(*command, request));
   RETURN_IF_ERROR(request.uses_snapshot() ? check_transaction_options(context)
                                           : check_shared_options(*command, request));

@@ -31,12 +31,12 @@ Status authorize_cursor(const Context& context, const CursorOrigin& origin) {
   return {};
 }
 
-// No shard checks the user of a stream, and a stream waits for its batch as long as the client
-// asks.
-Task<Status> authorize_events(Context& context) {
-  if (context.connection.login.users_version != 0)
-    CO_RETURN_IF_ERROR(co_await context.services.users.refresh(context.get_deadline()));
-  co_return auth::renew_authorization(context);
+// Returns the `status` of a stream's batch. No shard checks the user of a stream, which waits as
+// long as the client asks, and a stage's error can quote an event.
+Task<Status> authorize_events(Context& context, Status status, bool has_events) {
+  if (status.ok() ? has_events : !is_internal_code(status.error().code))
+    CO_RETURN_IF_ERROR(co_await auth::refresh_authorization(context));
+  co_return status;
 }
 
 void deduct_elapsed_time(const Context& context, CursorOrigin& origin) {
@@ -74,10 +74,13 @@ Task<Status> reply_with_cursor(Context& context, std::unique_ptr<Cursor> cursor,
   const std::uint64_t max_count = options.batch_size.value_or(default_first_batch_count);
   begin_batch(context.reply, first_batch_field);
   const std::size_t empty_reply_bytes = context.reply.size();
-  CO_RETURN_IF_ERROR(co_await cursor->append_batch(context, context.reply, max_count, max_bytes,
-                                                   options.is_single_batch));
-  if (cursor->is_tailable() && context.reply.size() > empty_reply_bytes)
-    CO_RETURN_IF_ERROR(co_await authorize_events(context));
+  Status status = co_await cursor->append_batch(context, context.reply, max_count, max_bytes,
+                                                options.is_single_batch);
+  if (cursor->is_tailable()) {
+    status = co_await authorize_events(context, std::move(status),
+                                       context.reply.size() > empty_reply_bytes);
+  }
+  CO_RETURN_IF_ERROR(std::move(status));
   const std::string resume_token = cursor->get_resume_token();
   const bool is_partial = cursor->is_partial();
   std::int64_t id = 0;
@@ -115,9 +118,12 @@ Task<Status> reply_with_next_batch(Context& context, std::int64_t id,
   const std::size_t max_bytes = get_max_batch_bytes(context, batch_size.has_value());
   begin_batch(context.reply, next_batch_field);
   const std::size_t empty_reply_bytes = context.reply.size();
-  CO_RETURN_IF_ERROR(co_await cursor.append_batch(context, context.reply, batch_size, max_bytes));
-  if (cursor.is_tailable() && context.reply.size() > empty_reply_bytes)
-    CO_RETURN_IF_ERROR(co_await authorize_events(context));
+  Status status = co_await cursor.append_batch(context, context.reply, batch_size, max_bytes);
+  if (cursor.is_tailable()) {
+    status = co_await authorize_events(context, std::move(status),
+                                       context.reply.size() > empty_reply_bytes);
+  }
+  CO_RETURN_IF_ERROR(std::move(status));
   finish_batch(context.reply, cursor.is_exhausted() ? 0 : id, context.request.collection_name,
                cursor.get_resume_token(), cursor.is_partial());
   deduct_elapsed_time(context, origin);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "document/validation.h"
 #include "router/context.h"
 #include "router/evaluation.h"
 #include "router/read/stage_sources.h"
@@ -67,7 +68,7 @@ class FacetSource final : public DocumentSource {
     }
     if (!std::ranges::all_of(facets_, &Facet::is_finished)) co_return Status();
     input_.reset();
-    auto build = [facets = take_results()] {
+    auto build = [facets = take_results()]() -> Result<std::string> {
       document::Builder result;
       for (const auto& [name, documents] : facets) {
         result.begin_array(name);
@@ -75,14 +76,19 @@ class FacetSource final : public DocumentSource {
           result.append_document("", DocumentView(document));
         result.end_nested();
       }
-      return result.finish();
+      std::string bytes = result.finish();
+      RETURN_IF_ERROR(document::validate_result_depth(DocumentView(bytes)));
+      return bytes;
     };
+    std::string result;
     if (result_bytes_ <= max_inline_bytes) {
-      output.push_back(build());
+      CO_ASSIGN_OR_RETURN(result, build());
     } else {
-      output.push_back(co_await run_in_background(context.services.runtime, ThreadPool::compute,
-                                                  std::move(build)));
+      CO_ASSIGN_OR_RETURN(result,
+                          co_await run_in_background(context.services.runtime, ThreadPool::compute,
+                                                     std::move(build)));
     }
+    output.push_back(std::move(result));
     co_return Status();
   }
 

@@ -244,7 +244,8 @@ Task<Result<std::unique_ptr<DocumentSource>>> open_router_stages(
       plan.allows_disk_use,
       plan.view_depth,
       plan.enclosing_join,
-      plan.pinned_clock_offset ? plan.pinned_clock_offset : context.pinned_clock_offset};
+      plan.pinned_clock_offset ? plan.pinned_clock_offset : context.pinned_clock_offset,
+      plan.enclosing_stage_count};
   co_return co_await open_stages(context, scope, std::move(scan), DocumentView(plan.router_stages));
 }
 

@@ -39,6 +39,8 @@ struct QueryPlan {
   document::Collation default_collation;
   // How many views have been replaced by their pipelines on the way to this plan.
   int view_depth = 0;
+  // See QueryScope.
+  std::size_t enclosing_stage_count = 0;
   // For a subquery, see QueryScope.
   std::shared_ptr<EnclosingJoin> enclosing_join;
   std::optional<AgreedClock::Offset> pinned_clock_offset;

@@ -14,6 +14,11 @@
 namespace waybill::router {
 namespace {
 
+// Each source owns and calls its input and its subquery, so this bounds the depth of the stack.
+// Views multiply the limits on stages and on nested pipelines.
+constexpr std::size_t max_nested_stage_count = 21'000;
+constexpr ErrorCode nesting_too_deep{232};
+
 // Returns the documents of its input, and then those of a subquery.
 class UnionSource final : public DocumentSource {
  public:
@@ -111,9 +116,17 @@ bool may_have_subqueries(DocumentView stages) {
 Task<Result<SourcePointer>> open_stages(Context& context, const QueryScope& scope,
                                         SourcePointer input, DocumentView stages) {
   CO_ASSIGN_OR_RETURN(const std::vector<document::Field> fields, query::get_stage_fields(stages));
+  QueryScope nested_scope = scope;
+  nested_scope.enclosing_stage_count += fields.size();
+  if (nested_scope.enclosing_stage_count > max_nested_stage_count) {
+    co_return make_error(
+        nesting_too_deep,
+        "a pipeline and those that enclose it, with their views, have more than {} stages",
+        max_nested_stage_count);
+  }
   for (std::span<const document::Field> remaining(fields); !remaining.empty();) {
-    CO_ASSIGN_OR_RETURN(input,
-                        co_await open_next_source(context, scope, std::move(input), remaining));
+    CO_ASSIGN_OR_RETURN(
+        input, co_await open_next_source(context, nested_scope, std::move(input), remaining));
     co_await yield_if_needed(context.services.runtime);
   }
   co_return input;
@@ -134,6 +147,7 @@ Task<Result<SourcePointer>> open_subquery(Context& context, const QueryScope& sc
                  scope.read};
   plan.collation = scope.environment.collation;
   plan.view_depth = scope.view_depth;
+  plan.enclosing_stage_count = scope.enclosing_stage_count;
   plan.enclosing_join = scope.enclosing_join;
   plan.pinned_clock_offset = scope.pinned_clock_offset;
   plan.allows_disk_use = scope.allows_disk_use;

@@ -34,6 +34,8 @@ struct QueryScope {
   std::shared_ptr<EnclosingJoin> enclosing_join;
   // Of the first command, which pinned $$NOW. A later one may be the first to use it, in a view.
   std::optional<AgreedClock::Offset> pinned_clock_offset;
+  // The router's stages in the pipelines that enclose these stages, through views too.
+  std::size_t enclosing_stage_count = 0;
 };
 
 // True if a stage of the BSON array `stages` can read a collection.

@@ -41,12 +41,23 @@ std::shared_ptr<Transaction> TransactionRegistry::find_transaction(
   return found == transactions_.end() ? nullptr : found->second;
 }
 
+// At the limit, only a user with an equal share is refused, so that no user locks out the others.
+Status TransactionRegistry::admit_session(const std::string& user_name) {
+  std::size_t& session_count = session_counts_[user_name];
+  if (transactions_.size() >= max_session_count &&
+      session_count * session_counts_.size() >= max_session_count) {
+    return make_error(
+        ErrorCode::overloaded,
+        "{} sessions have a recent transaction on this router, {} of them this user's",
+        transactions_.size(), session_count);
+  }
+  ++session_count;
+  return {};
+}
+
 Result<std::shared_ptr<Transaction>> TransactionRegistry::start_transaction(SessionKey session,
                                                                             std::int64_t number) {
-  if (transactions_.size() >= max_session_count && !transactions_.contains(session)) {
-    return make_error(ErrorCode::overloaded, "{} sessions have a recent transaction on this router",
-                      transactions_.size());
-  }
+  if (!transactions_.contains(session)) RETURN_IF_ERROR(admit_session(session.first));
   std::shared_ptr<Transaction>& transaction = transactions_[std::move(session)];
   if (transaction) abort_transaction(*transaction, "by a later transaction of its session");
   transaction = std::make_shared<Transaction>(runtime_);
@@ -137,7 +148,10 @@ Task<> TransactionRegistry::run_expiry() {
                                                    to_milliseconds(options_.transaction_lifetime)));
         transaction.expiry_time = now + options_.transaction_lifetime;
       }
-      next = transaction.expiry_time <= now ? transactions_.erase(next) : std::next(next);
+      const bool is_expired = transaction.expiry_time <= now;
+      const std::string& user_name = next->first.first;
+      if (is_expired && --session_counts_.at(user_name) == 0) session_counts_.erase(user_name);
+      next = is_expired ? transactions_.erase(next) : std::next(next);
       co_await yield_if_needed(runtime_);
     }
   }

@@ -36,6 +36,7 @@ class TransactionRegistry {
   void finish_commit(Transaction& transaction, const messages::Decision& decision);
 
  private:
+  Status admit_session(const std::string& user_name);
   Task<> release_locks(ShardId shard, std::string id);
   Task<> run_expiry();
 
@@ -44,6 +45,8 @@ class TransactionRegistry {
   ShardDirectory& shards_;
   SnapshotOpener snapshot_opener_;
   std::map<SessionKey, std::shared_ptr<Transaction>> transactions_;
+  // The number of keys of transactions_ by user name. No value is zero.
+  std::map<std::string, std::size_t> session_counts_;
   Counter& commit_count_;
   Counter& abort_count_;
   Gauge& active_count_;

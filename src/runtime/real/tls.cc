@@ -66,8 +66,12 @@ void TlsSession::record_secret(const ssl_st* session, const char* line) {
 
 Status TlsSession::advance_handshake() {
   RETURN_IF_ERROR(convert_result(SSL_do_handshake(session_.get()), 0));
-  if (is_established()) finish_handshake();
-  return {};
+  if (!is_established()) return {};
+  // finish_handshake may free session_.
+  const bool is_server = SSL_is_server(session_.get()) == 1;
+  finish_handshake();
+  if (is_server || !is_peer_read_only_) return {};
+  return make_error(ErrorCode::unavailable, "TLS: the server has a read-only certificate");
 }
 
 void TlsSession::finish_handshake() {
@@ -173,7 +177,9 @@ Result<TlsContext> TlsContext::create(const TlsFiles& files, bool is_mutual) {
     if (SSL_CTX_use_certificate_chain_file(context, files.certificate_file.c_str()) != 1) {
       return take_tls_error(ErrorCode::bad_value, "certificate " + files.certificate_file);
     }
-    if (SSL_CTX_use_PrivateKey_file(context, files.key_file.c_str(), SSL_FILETYPE_PEM) != 1) {
+    // Loading compares the key only with a certificate of the same key type.
+    if (SSL_CTX_use_PrivateKey_file(context, files.key_file.c_str(), SSL_FILETYPE_PEM) != 1 ||
+        SSL_CTX_check_private_key(context) != 1) {
       return take_tls_error(ErrorCode::bad_value, "private key " + files.key_file);
     }
   }

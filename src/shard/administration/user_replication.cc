@@ -51,4 +51,10 @@ Task<Result<messages::UserList>> read_users(LogContext& context,
   co_return list;
 }
 
+Status check_users_version(const LogContext& context, std::uint64_t users_version) {
+  if (!context.catalog.get_users().is_stale(users_version)) return {};
+  return messages::make_stale_users_error(users_version,
+                                          context.options.replication.initial_set.name());
+}
+
 }  // namespace waybill::shard

@@ -14,4 +14,7 @@ Task<Status> commit_users(LogContext& context, const messages::UserList& users);
 Task<Result<messages::UserList>> read_users(LogContext& context,
                                             const messages::ListUsersRequest& request);
 
+// Fails with stale_users if the shard has applied a revocation that followed `users_version`.
+Status check_users_version(const LogContext& context, std::uint64_t users_version);
+
 }  // namespace waybill::shard

@@ -4,6 +4,7 @@
 
 #include "base/scoped_count.h"
 #include "runtime/step.h"
+#include "shard/administration/user_replication.h"
 #include "shard/execution/time_check.h"
 #include "shard/state/contexts.h"
 
@@ -12,8 +13,8 @@ namespace waybill::shard {
 class CatalogConfirmation;
 
 // The checks that precede each read and write of a router, whatever its keys: that the shard is
-// neither retired nor overloaded, that its catalog is confirmed, and that the times which the
-// request uses are.
+// neither retired nor overloaded, that its catalog is confirmed, that no revocation has followed
+// the request's authorization, and that the times which the request uses are confirmed.
 class RequestGate {
  public:
   // While it has a value, the request counts toward Options::max_concurrent_requests.
@@ -26,7 +27,7 @@ class RequestGate {
   Step<Status> admit_request(const Request& request, Permit& permit) {
     RETURN_IF_ERROR(acquire_permit(permit));
     if (must_wait_for_catalog()) return admit_after_confirmation(request);
-    return check_time(request);
+    return check_header(request);
   }
 
  private:
@@ -37,11 +38,12 @@ class RequestGate {
   template <typename Request>
   Task<Status> admit_after_confirmation(const Request& request) {
     CO_RETURN_IF_ERROR(co_await wait_for_catalog());
-    co_return co_await check_time(request);
+    co_return co_await check_header(request);
   }
 
   template <typename Request>
-  Step<Status> check_time(const Request& request) {
+  Step<Status> check_header(const Request& request) {
+    RETURN_IF_ERROR(check_users_version(context_, request.header().users_version()));
     const TimeUses uses = may_use_time(request) ? find_time_uses(request) : TimeUses();
     if (!uses.has_now && !uses.has_current_date) return Status();
     return confirm_time(context_.runtime, request.header(), uses);

@@ -1,7 +1,5 @@
 #include "shard/ownership/user_copy.h"
 
-#include <algorithm>
-
 #include "shard/conversions.h"
 #include "shard/state/storage_keys.h"
 
@@ -14,7 +12,7 @@ Status UserCopy::apply_mutation(const Mutation& mutation) {
   } else if (name.empty()) {
     ASSIGN_OR_RETURN(const auto versions, parse_record<messages::UserList>(*mutation.value));
     version_ = versions.version();
-    last_stale_version_ = std::max<std::uint64_t>(versions.revocation_version(), 1) - 1;
+    revocation_version_ = versions.revocation_version();
   } else {
     ASSIGN_OR_RETURN(records_[name], parse_record<messages::UserRecord>(*mutation.value));
   }

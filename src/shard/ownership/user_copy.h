@@ -4,6 +4,7 @@
 #include <string>
 
 #include "messages/config_records.pb.h"
+#include "messages/users_version.h"
 #include "shard/state/log_entry.h"
 
 namespace waybill::shard {
@@ -15,8 +16,7 @@ class UserCopy {
 
   // True if a revocation has followed RequestHeader.users_version.
   bool is_stale(std::uint64_t users_version) const {
-    // Zero wraps around, so it is never stale.
-    return users_version - 1 < last_stale_version_;
+    return messages::is_users_version_stale(users_version, revocation_version_);
   }
   // Zero until the shard has received the users.
   std::uint64_t get_version() const { return version_; }
@@ -27,7 +27,7 @@ class UserCopy {
 
  private:
   std::uint64_t version_ = 0;
-  std::uint64_t last_stale_version_ = 0;
+  std::uint64_t revocation_version_ = 0;
   Records records_;
 };
 
