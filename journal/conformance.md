@@ -44,6 +44,11 @@ Of the 1,049, 22 passed before. One is the order of two errors. The others depen
 The largest groups of differing results are fields of `serverStatus`, `hostInfo` and `drop`, the details of validation errors, dotted names in `$jsonSchema`, the last digit of distances,
 and the covariance of decimals and infinities. MongoDB's covariances were not copied: it gives an infinite one for identical values.
 
+## The geospatial, text and collation tests
+
+After the change to [exact predicates](geo_and_text.md#the-geometry-library), 240 of these 3,491 tests fail that MongoDB 7.0.34 passes; with release 0.3.0, 247 do. Every differing result was read.
+They are listed differences, unsupported features, `explain`, and the last digit of a distance in radians. Two points at the longitudes 180 and -180 had different distances, which is fixed.
+
 ## Applications
 
 Each ran once with its default settings on one shard, driven by a short script. None of these steps failed.

@@ -4,11 +4,11 @@ Found by a tester of libraries (a model), with Arabic, Persian, Devanagari and f
 
 ## Cause
 
-ICU's comparison skips a common prefix, even where that ends inside a number. It also disagrees with the sort keys under `alternate: "shifted"` and `backwards`, and, as the new random test found, at strength 5.
+ICU's comparison skips a common prefix, even where that ends inside a number. It also disagrees with the sort keys under `alternate: "shifted"` and `backwards`, and, as random tests then found, at strength 5 and, once in 12 million pairs, under `normalization`.
 
 ## Fix
 
-Under these four options, texts that are not both ASCII are compared by their sort keys. Such a comparison reads both texts to their ends. Stored keys are unchanged.
+Under these five options, texts that are not both ASCII are compared by their sort keys. Such a comparison reads both texts to their ends. Stored keys are unchanged.
 
 ## Test
 

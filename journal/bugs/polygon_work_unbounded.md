@@ -14,6 +14,8 @@ Deriving cells, terms or collated keys charges the attempt on the loop, so scans
 
 The same script's insert with a long field name was quadratic because a text index copied the name for each array element. The name is now cut, as the rest of the path was.
 
+An `$or` of 5,000 `$geoIntersects` of 64 points each took the primary to 950 MB for its index intervals. Above 300,000 such intervals, the collection is scanned instead.
+
 ## Test
 
-`tests/regressions/inputs/geo_within_exhausts_shard_memory.py`, `geo_index_scan_blocks_shard.py`, `abandoned_work_occupies_threads.py`, and `validator_compilation_stops_shard.py --polygon`.
+`tests/regressions/inputs/geo_within_exhausts_shard_memory.py`, `geo_index_scan_blocks_shard.py`, `abandoned_work_occupies_threads.py`, `geo_branches_exhaust_shard_memory.py`, and `validator_compilation_stops_shard.py --polygon`.

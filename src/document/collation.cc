@@ -350,7 +350,7 @@ int Collation::compare_strings(std::string_view left, std::string_view right) co
   // ICU skips a common prefix. Under these options, what it skips can affect the order of the rest.
   const bool depends_on_prefix =
       numeric_ordering.get_index(option_bits_) != 0 || alternate.get_index(option_bits_) != 0 ||
-      backwards.get_index(option_bits_) != 0 ||
+      backwards.get_index(option_bits_) != 0 || normalization.get_index(option_bits_) != 0 ||
       strength.values[strength.get_index(option_bits_)] == UCOL_IDENTICAL;
   if ((depends_on_prefix && !(is_ascii(left) && is_ascii(right))) ||
       needs_conversion(left, option_bits_) || needs_conversion(right, option_bits_)) {

@@ -127,6 +127,15 @@ TEST(CollationTest, NormalizesSupplementaryMarks) {
   }
 }
 
+TEST(CollationTest, NormalizesAcrossTheEndOfACommonPrefix) {
+  const Collation collation = parse_collation("{'locale': 'xh', 'normalization': true}");
+  const std::string left = "\u0730 \u1DF8\u1DF8";
+  const std::string right = "\u0730\u1DF8 \u0730";
+  EXPECT_EQ(collation.make_sort_key(left) <=> collation.make_sort_key(right),
+            collation.compare_strings(left, right) <=> 0);
+  EXPECT_EQ(collation.compare_strings("\u0730\u1DF8", "\u1DF8\u0730"), 0);
+}
+
 TEST(CollationTest, ValidityOfALocaleDoesNotDependOnEarlierOnes) {
   const auto is_valid = [](std::string_view locale) {
     return Collation::parse(DocumentView(make_document(fmt::format("{{'locale': '{}'}}", locale))))

@@ -232,3 +232,9 @@ test('the score passes through views and unions', async () => {
     );
   }
 });
+
+test('a change stream cannot read the score', async () => {
+  const pipeline = [{ $changeStream: {} }, { $set: { score } }];
+  const command = { aggregate: 'claims', pipeline, cursor: {} };
+  await assert.rejects(client.db('text').command(command), { code: 40218 });
+});

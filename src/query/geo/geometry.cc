@@ -179,8 +179,8 @@ std::size_t Geometry::count_vertices() const {
 }
 
 Status charge_geometry(const Geometry& geometry) {
-  // The validation takes longer than the steps, but every stored document must stay searchable.
-  constexpr std::size_t steps_per_vertex = 16;
+  // The validation takes longer than the steps, but the largest document must stay searchable.
+  constexpr std::size_t steps_per_vertex = 8;
   constexpr std::size_t attempt_steps_per_vertex = 64;
   const std::size_t vertex_count = geometry.count_vertices();
   if (!geometry.polygons.empty())

@@ -129,9 +129,12 @@ void add_part_boxes(const auto& part, std::span<const Path> paths, std::vector<B
 }  // namespace
 
 double compute_distance(Point left, Point right) {
-  const bool are_equal =
-      left.y == right.y && (std::abs(left.y) == 90 || std::abs(left.x - right.x) == 360);
-  return are_equal ? 0 : compute_angle(make_unit_vector(left), make_unit_vector(right));
+  // Equal points get equal distances.
+  const auto make_vector = [](Point point) {
+    if (std::abs(point.y) == 90) return make_direction(point);
+    return make_unit_vector({point.x == -180 ? 180 : point.x, point.y});
+  };
+  return compute_angle(make_vector(left), make_vector(right));
 }
 
 std::optional<Shape> Shape::create(const Geometry& geometry) {

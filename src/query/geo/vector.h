@@ -31,6 +31,7 @@ struct Vector {
   Vector normalize() const { return *this * (1 / get_length()); }
 };
 
+// Stored cells depend on the result.
 inline Vector make_unit_vector(Point point) {
   const double longitude = point.x * radians_per_degree;
   const double latitude = point.y * radians_per_degree;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "query/text/score_stages.h"
 #include "query/text/search.h"
 #include "router/auth/auth.h"
 
@@ -66,6 +67,8 @@ Status check_change_stream_stages(DocumentView stages) {
         !query::text::find_text_operand(operand.as_document()).is_missing()) {
       return make_error(ErrorCode{17313}, "$text is not permitted in a $changeStream pipeline");
     }
+    if (query::text::reads_score(operand))
+      return make_error(ErrorCode{40218}, "a change event has no text score");
     if (std::ranges::find(allowed_stages, name) == allowed_stages.end()) {
       return make_error(ErrorCode::illegal_operation,
                         "{} is not permitted in a $changeStream pipeline", name);

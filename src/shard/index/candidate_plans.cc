@@ -11,6 +11,8 @@ namespace {
 constexpr std::size_t max_candidate_count = 8;
 // Each index on the field of a long $in encodes all of its values again.
 constexpr std::size_t max_planned_interval_count = 10 * query::max_combination_count;
+// Of all branches of an $or. A geometry of a few bytes has dozens of intervals.
+constexpr std::size_t max_derived_interval_count = 3 * max_planned_interval_count;
 
 // True if the plan examines at most a few documents, or none but the matches that it returns.
 bool is_optimal(const ScoredPlan& scored) {
@@ -51,12 +53,15 @@ std::optional<ScoredPlan> plan_branches(const CandidateSource& source, const Sco
   for (const query::MatchNode& predicate : query::get_conjuncts(source.planner.get_filter())) {
     if (predicate.kind != query::MatchKind::any_of) continue;
     ScoredPlan result = key_scan;
+    std::size_t derived_count = 0;
     for (const query::MatchNode& branch : predicate.children) {
       const IndexPlanner planner = source.planner.make_branch_planner(branch);
       std::vector plans{planner.plan_key_scan(source.pattern)};
       add_index_plans(source, planner, MergePolicy::none, plans);
       ScoredPlan& best = *std::ranges::max_element(plans, {}, &ScoredPlan::score);
-      if (!best.plan.is_bounded) break;
+      if (best.plan.index != nullptr && best.plan.index->get_specification().has_derived_field())
+        derived_count += best.plan.intervals.size();
+      if (!best.plan.is_bounded || derived_count > max_derived_interval_count) break;
       result.plan.branches.push_back(std::move(best.plan));
     }
     if (result.plan.branches.size() == predicate.children.size() &&
