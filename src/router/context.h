@@ -11,7 +11,7 @@
 #include "router/operations/operation_profile.h"
 #include "router/operations/query_shape.h"
 #include "router/protocol/request.h"
-#include "router/read/memory_charge.h"
+#include "router/read/query_memory.h"
 #include "router/services.h"
 
 namespace waybill::router {
@@ -84,7 +84,7 @@ struct Context {
         connection(connection_state),
         start_time(services.runtime.get_scheduler().get_recent_time()),
         interrupted(services.runtime),
-        query_memory(services.running_query_bytes, services.options.max_running_query_bytes),
+        query_memory(services),
         reply(std::move(reply_frame)) {}
 
   // Returns the deadline of work that starts at `now`: maxTimeMS bounds the whole command, and
@@ -137,8 +137,7 @@ struct Context {
   std::string cursor_shape;
   // For a getMore of a tailable cursor, how long it may wait for a first document.
   Duration await_time{};
-  // The most that a sort or the blocking stages of this command have held.
-  MemoryCharge query_memory;
+  QueryMemory query_memory;
   Request request;
   // Null unless the command is a transaction's statement, or reads a snapshot.
   std::shared_ptr<Transaction> transaction;

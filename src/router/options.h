@@ -57,7 +57,7 @@ struct Options {
   std::uint64_t change_feed_bytes = 8 * mebibyte;
   // Memory for one sort without an index, or for one blocking pipeline stage.
   std::size_t query_memory_bytes = 100 * mebibyte;
-  // The same for all running queries together. A query that would exceed it is refused as overload.
+  // The same for all running queries together. See QueryMemory.
   std::size_t max_running_query_bytes = gibibyte;
   // For the temporary files of sorts and groups above query_memory_bytes, and their total size.
   std::string spill_directory = "/var/tmp";

@@ -38,6 +38,7 @@ class ChangeFeed;
 class CommandRunner;
 class Connection;
 class GlobalIndexCache;
+class QueryMemory;
 class SpillDirectory;
 class TransactionRegistry;
 
@@ -117,7 +118,8 @@ struct Services {
   std::int64_t received_bytes = 0;
   std::int64_t sent_bytes = 0;
   std::size_t running_command_count = 0;
-  std::size_t running_query_bytes = 0;
+  // The running commands that have waited for much memory, in that order.
+  IntrusiveList<QueryMemory, QueryMemory> large_queries;
   std::uint64_t last_operation_number = 0;
   // Null until a query may need it.
   std::shared_ptr<SpillDirectory> spill_directory;

@@ -156,7 +156,7 @@ void MemoryBudget::admit_waiters() {
     if (waiting_limit >= limit_bytes) continue;
     if (has_capacity(ticket.byte_count, limit_bytes)) {
       ticket.admit();
-    } else if (limit_bytes == limit_bytes_) {
+    } else if (limit_bytes >= limit_bytes_) {
       return;
     } else {
       waiting_limit = limit_bytes;

@@ -88,8 +88,8 @@ class NodeMemory;
 // read its replies keeps its position, and lets the others pass.
 class MemoryBudget {
  public:
-  // Returns the total up to which one waiter is admitted, which may rise while it waits. A waiter
-  // passes the earlier ones with a lower total.
+  // Returns the total up to which one waiter is admitted, which may rise while it waits, and is at
+  // most the budget's limit. A waiter passes the earlier ones with a lower total.
   using LimitSource = absl::FunctionRef<std::uint64_t()>;
 
   MemoryBudget(Runtime& runtime, NodeMemory& node, MemoryUse use)

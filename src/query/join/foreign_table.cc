@@ -21,9 +21,8 @@ constexpr std::size_t entry_overhead_bytes = 96;
 
 // True if a document matches the equality exactly if `value` is one of its keys at `path`.
 bool is_key_equality(std::string_view path, ValueView value) {
-  return !value.is_nullish() && !value.is_array() && value.type() != BsonType::regex &&
-         !has_numeric_component(path) &&
-         !(value.is_document() && value.as_document().get_first_field().name.starts_with('$'));
+  return !value.is_nullish() && !value.is_array() && is_in_operand(value) &&
+         !has_numeric_component(path);
 }
 
 // Returns `variables` with constants as definitions, so that none refers to another.
@@ -52,6 +51,11 @@ Result<std::string> evaluate_variables(DocumentView variables, QueryContext cont
 
 }  // namespace
 
+bool is_in_operand(ValueView value) {
+  return value.type() != BsonType::regex &&
+         !(value.is_document() && value.as_document().get_first_field().name.starts_with('$'));
+}
+
 void append_constant_variable(document::Builder& variables, std::string_view name,
                               ValueView value) {
   if (value.is_missing()) {
@@ -75,11 +79,10 @@ std::size_t ForeignTable::add_list() {
   return lists_.size() - 1;
 }
 
-std::string ForeignTable::make_match_stages(std::string_view operator_name,
-                                            ValueView operand) const {
+std::string ForeignTable::make_match_stages(DocumentView condition) const {
   document::Builder stages = document::Builder::make_array();
   stages.begin_document("").begin_document("$match");
-  stages.begin_document(path_).append_value(operator_name, operand).end_nested();
+  stages.append_document(path_, condition);
   if (!DocumentView(filter_).empty())
     stages.begin_array("$and").append_document("", DocumentView(filter_)).end_nested();
   return stages.end_nested().end_nested().finish();
@@ -88,8 +91,8 @@ std::string ForeignTable::make_match_stages(std::string_view operator_name,
 void ForeignTable::close_value_request() {
   if (!open_request_id_) return;
   const std::string values = open_values_.finish();
-  requests_[*std::exchange(open_request_id_, {})].stages =
-      make_match_stages("$in", DocumentView(values).as_array_value());
+  requests_[*std::exchange(open_request_id_, {})].condition =
+      document::Builder().append_array("$in", DocumentView(values)).finish();
 }
 
 bool ForeignTable::request_value(ValueView value) {
@@ -97,14 +100,15 @@ bool ForeignTable::request_value(ValueView value) {
   if (!is_new) return false;
   memory_bytes_ += entry->first.size() + value.payload().size();
   if (!is_key_equality(path_, value)) {
-    // It cannot fail without variables.
-    const std::size_t list_id = *request_pipeline(make_match_stages("$eq", value), {}, false);
-    entry->second = {list_id, requests_.size() - 1};
+    entry->second = {add_list(), requests_.size()};
+    requests_.push_back({.list_id = entry->second.list_id,
+                         .condition = document::Builder().append_value("$eq", value).finish()});
+    memory_bytes_ += sizeof(Request);
     return true;
   }
   if (!open_request_id_) {
     open_request_id_ = requests_.size();
-    requests_.push_back({.let_variables = let_variables_});
+    requests_.emplace_back();
     open_values_ = document::Builder::make_array();
   }
   entry->second = {add_list(), *open_request_id_};
@@ -174,6 +178,10 @@ Result<std::optional<Subquery>> ForeignTable::take_subquery() {
   close_value_request();
   if (taken_count_ == requests_.size()) return std::nullopt;
   Request& request = requests_[taken_count_];
+  if (const std::string condition = std::exchange(request.condition, {}); !condition.empty()) {
+    request.stages = make_match_stages(DocumentView(condition));
+    request.let_variables = let_variables_;
+  }
   Subquery subquery{.let_variables = std::move(request.let_variables), .id = taken_count_++};
   QueryContext context = context_;
   context.let_variables = DocumentView(subquery.let_variables);

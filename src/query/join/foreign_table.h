@@ -54,6 +54,9 @@ class ForeignTable {
     std::string let_variables;
     // Of a request for one list. Absent for values, among which the results are divided.
     std::optional<std::size_t> list_id;
+    // Of a request for values, as a document with one field. Its stages and variables repeat those
+    // of all others, so they are built with its subquery.
+    std::string condition;
   };
 
   struct ValueEntry {
@@ -62,7 +65,7 @@ class ForeignTable {
   };
 
   std::size_t add_list();
-  std::string make_match_stages(std::string_view operator_name, ValueView operand) const;
+  std::string make_match_stages(DocumentView condition) const;
   void close_value_request();
 
   std::string let_variables_;
@@ -86,6 +89,9 @@ class ForeignTable {
 // Returns `input` with the array of `rows` at `path`. Fails with `code` if it is too large.
 Result<std::string> attach_rows(DocumentView input, std::string_view path, ForeignTable::Rows rows,
                                 ErrorCode code);
+
+// False if $in would take `value` for a pattern or an operator.
+bool is_in_operand(ValueView value);
 
 // Appends a definition in the form of `let`. `value` may be missing.
 void append_constant_variable(document::Builder& variables, std::string_view name, ValueView value);

@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "document/key_encoding.h"
+#include "query/aggregation/stage.h"
 #include "query/expression/expression.h"
 #include "query/join/foreign_table.h"
 #include "query/match/match_node.h"
@@ -76,6 +77,7 @@ class GraphLookup final : public Join {
     absl::flat_hash_set<std::string> known_ids;
     std::deque<std::string> rows_with_depth;
     std::vector<std::string_view> rows;
+    std::size_t row_bytes = 0;
     const auto visit_row = [&](DocumentView row, std::int64_t depth) {
       if (!known_ids.insert(document::encode_key(row.get("_id"))).second) return;
       std::ranges::copy(list_leaf_values(row, specification_.from_path),
@@ -84,6 +86,7 @@ class GraphLookup final : public Join {
                          ? row.bytes()
                          : rows_with_depth.emplace_back(replace_path_value(
                                row, specification_.depth_path, Value::make_int64(depth))));
+      row_bytes += rows.back().size();
     };
     for (std::int64_t depth = 0; !frontier.empty() && depth <= specification_.max_depth; ++depth) {
       for (const ValueView value : std::exchange(frontier, {})) {
@@ -96,6 +99,8 @@ class GraphLookup final : public Join {
                               get_collection());
           }
           visit_row(DocumentView(row), depth);
+          if (row_bytes > max_output_document_bytes)
+            return make_memory_error(max_output_document_bytes);
         }
       }
     }

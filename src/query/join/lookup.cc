@@ -1,5 +1,8 @@
 // $lookup, and the arguments of $unionWith.
 
+#include <algorithm>
+
+#include "query/aggregation/stage.h"
 #include "query/aggregation/stage_analysis.h"
 #include "query/aggregation/stage_list.h"
 #include "query/expression/expression.h"
@@ -74,8 +77,9 @@ class Lookup final : public Join {
       }
     }
     const std::string definitions = variables.finish();
+    ASSIGN_OR_RETURN(std::string stages, make_stages(input));
     ASSIGN_OR_RETURN(const std::size_t list_id,
-                     table_.request_pipeline(make_stages(input), DocumentView(definitions),
+                     table_.request_pipeline(std::move(stages), DocumentView(definitions),
                                              specification_.is_repeatable));
     list_ids_.push_back(list_id);
     return {};
@@ -102,13 +106,28 @@ class Lookup final : public Join {
   }
 
   // Returns the pipeline, after the equality of localField and foreignField if there is one.
-  std::string make_stages(DocumentView input) const {
+  Result<std::string> make_stages(DocumentView input) const {
     if (specification_.local_path.empty()) return specification_.stages;
     document::Builder stages = document::Builder::make_array();
     stages.begin_document("").begin_document("$match").begin_array("$or");
-    for (const ValueView value : list_local_values(input)) {
+    std::vector<ValueView> values = list_local_values(input);
+    // A single value remains an equality.
+    const auto operands = std::ranges::stable_partition(
+        values, [&](ValueView value) { return values.size() == 1 || !is_in_operand(value); });
+    // Each branch repeats the path.
+    for (const ValueView value : std::ranges::subrange(values.begin(), operands.begin())) {
       stages.begin_document("").begin_document(specification_.foreign_path);
       stages.append_value("$eq", value).end_nested().end_nested();
+      if (stages.size() > max_output_document_bytes) {
+        return make_error(ErrorCode::bson_object_too_large,
+                          "the filter for the values of $lookup.localField exceeds {} bytes",
+                          max_output_document_bytes);
+      }
+    }
+    if (!operands.empty()) {
+      stages.begin_document("").begin_document(specification_.foreign_path).begin_array("$in");
+      for (const ValueView value : operands) stages.append_value("", value);
+      stages.end_nested().end_nested().end_nested();
     }
     stages.end_nested().end_nested().end_nested();
     document::Builder result = document::Builder::make_array();

@@ -16,8 +16,6 @@ using messages::ChangesReply;
 using messages::ChangesRequest;
 
 constexpr std::uint32_t config_source_id = 0;
-// Log bytes per call. A source decodes them in one piece, and a stream buffers twice as many.
-constexpr std::size_t max_fetch_bytes = 512 * kibibyte;
 // A removed shard that fails for this long has been stopped, and is not only electing a primary.
 constexpr Duration removed_shard_timeout = 2s;
 
@@ -150,14 +148,15 @@ Task<Status> ChangeMerger::refresh_sources(Context& context) {
   co_return Status();
 }
 
-Task<Status> ChangeMerger::fetch_changes(Context& context, bool advances_idle_logs) {
+Task<Status> ChangeMerger::fetch_changes(Context& context, bool advances_idle_logs,
+                                         std::size_t max_bytes) {
   if (!has_all_sources_) CO_RETURN_IF_ERROR(co_await refresh_sources(context));
   CO_RETURN_IF_ERROR(co_await fetch_from_all(
-      context, advances_idle_logs ? latest_time_ : latest_change_time_, max_fetch_bytes));
+      context, advances_idle_logs ? latest_time_ : latest_change_time_, max_bytes));
   // Moves the logs without changes past those changes, which releases at least the earliest. A busy
   // log would delay all of them until its next commit, so it is left to the next fetch.
   CO_RETURN_IF_ERROR(
-      co_await fetch_from_all(context, latest_change_time_, max_fetch_bytes, latest_change_time_));
+      co_await fetch_from_all(context, latest_change_time_, max_bytes, latest_change_time_));
   if (!has_all_sources_ && has_reached_start())
     CO_RETURN_IF_ERROR(co_await refresh_sources(context));
   std::erase_if(sources_, [](const auto& entry) {

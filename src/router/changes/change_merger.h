@@ -31,6 +31,9 @@ class ChangeMerger {
     replication::LogIndex next_index = 0;
   };
 
+  // Log bytes per call. A source decodes them in one piece, and a stream buffers twice as many.
+  static constexpr std::size_t max_fetch_bytes = 512 * kibibyte;
+
   // `scope` is ChangesRequest.scope.
   explicit ChangeMerger(std::string scope) { selection_.set_scope(std::move(scope)); }
 
@@ -47,7 +50,9 @@ class ChangeMerger {
 
   // Reads from each source whose changes may be needed next. With `advances_idle_logs`, also
   // raises get_complete_time() when no change is waiting for that.
-  Task<Status> fetch_changes(Context& context, bool advances_idle_logs);
+  // It reads `max_bytes` of each log.
+  Task<Status> fetch_changes(Context& context, bool advances_idle_logs,
+                             std::size_t max_bytes = max_fetch_bytes);
   // Returns the next change if it has been released.
   std::optional<Item> pop_change();
 
@@ -65,6 +70,7 @@ class ChangeMerger {
   ResumeToken add_history(ResumeToken token) const;
   // True if a source had more changes than the last fetch returned.
   bool is_behind() const;
+  std::size_t get_source_count() const { return sources_.size(); }
   std::size_t get_buffered_bytes() const { return buffered_bytes_; }
   // From the start of one fetch to the next, unless is_behind(). It is half of the target for the
   // p99 delay. A change that waits for another busy log needs two fetches, which share it.

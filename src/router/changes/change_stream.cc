@@ -17,6 +17,11 @@ using messages::Change;
 
 // Events that are built together. Their look-ups overlap.
 constexpr std::size_t chunk_event_count = 64;
+constexpr std::size_t max_chunk_bytes = work_sizes::slice_bytes;
+// An event, what the stages make of it, and its copy in the reply.
+constexpr std::size_t event_copy_count = 3;
+// The least that a stream reads of each log while the router lacks memory.
+constexpr std::size_t min_fetch_bytes = 16 * kibibyte;
 // The size of a looked-up document is unknown beforehand, so only this many look-ups at a time
 // accept one above max_small_document_bytes.
 constexpr std::size_t large_lookup_count = 2;
@@ -40,7 +45,7 @@ class ChangeStream final : public DocumentSource {
     while (true) {
       Status status = co_await merger_.open(context, options_.start, options_.is_resumed);
       position_ = options_.start.value_or(ResumeToken::make_after(merger_.get_complete_time()));
-      if (status.ok()) status = co_await merger_.fetch_changes(context, false);
+      if (status.ok()) status = co_await fetch_changes(context, false);
       // A log may be trimmed past a start that the stream chose, while another shard is slow.
       if (status.ok() || options_.start ||
           status.error().code != ErrorCode::change_stream_history_lost ||
@@ -60,14 +65,16 @@ class ChangeStream final : public DocumentSource {
     for (bool is_first_fetch = true, is_awaiting = true;;) {
       CO_RETURN_IF_ERROR(co_await release_events(context, requested_count, output));
       if (!output.empty() || is_exhausted()) co_return Status();
+      context.query_memory.release_charge();
+      context.query_memory.record_bytes(get_buffered_bytes());
       if (!pending_events_.empty()) {
-        // The stages dropped a whole batch.
+        // The stages dropped a whole batch, or the router lacks the memory for the events.
         if (runtime.get_monotonic_time() > await_deadline) co_return Status();
         continue;
       }
       // Only `open` can choose another start, so a later fetch must not fail the same command.
       if (!options_.start && context.request.name != "getMore") co_return Status();
-      if (may_subscribe && !uses_feed_ && !merger_.is_behind()) join_feed(context.services);
+      if (may_subscribe && !uses_feed_ && !is_behind()) join_feed(context.services);
       if (uses_feed_ && !subscription_->is_valid())
         CO_RETURN_IF_ERROR(co_await leave_feed(context));
       if (uses_feed_) {
@@ -77,7 +84,7 @@ class ChangeStream final : public DocumentSource {
         continue;
       }
       const MonotonicTime next_fetch_time = last_fetch_time_ + merger_.get_poll_interval();
-      if (!merger_.is_behind()) {
+      if (!is_behind()) {
         if (!is_first_fetch && next_fetch_time > await_deadline) break;
         co_await sleep_until(runtime, next_fetch_time);
       } else if (!is_first_fetch && runtime.get_monotonic_time() > await_deadline) {
@@ -88,7 +95,7 @@ class ChangeStream final : public DocumentSource {
       const bool advances_idle_logs =
           std::exchange(is_first_fetch, false) ||
           (subscription_ && subscription_->find_start_time() > position_.time);
-      CO_RETURN_IF_ERROR(co_await merger_.fetch_changes(context, advances_idle_logs));
+      CO_RETURN_IF_ERROR(co_await fetch_changes(context, advances_idle_logs));
       last_fetch_time_ = fetch_time;
     }
     co_await sleep_until(runtime, await_deadline);
@@ -99,7 +106,9 @@ class ChangeStream final : public DocumentSource {
   std::size_t get_buffered_bytes() const override {
     std::size_t byte_count = merger_.get_buffered_bytes();
     for (const PendingEvent& event : pending_events_) {
-      byte_count += event.item->change.ByteSizeLong() + event.current_document.size();
+      // The feed and other streams may share the change.
+      byte_count += get_size(event.item->change) / event.item.use_count();
+      byte_count += event.current_document.size();
     }
     return byte_count;
   }
@@ -117,7 +126,44 @@ class ChangeStream final : public DocumentSource {
   };
 
   ResumeToken get_position() const {
-    return uses_feed_ ? position_ : merger_.add_history(position_);
+    return uses_feed_ || discarded_bytes_ > 0 ? position_ : merger_.add_history(position_);
+  }
+
+  bool is_behind() const { return discarded_bytes_ > 0 || merger_.is_behind(); }
+
+  // A reply has a whole write, however large. If the router cannot hold it, the stream discards its
+  // changes, and reads them again once it has their memory. A wait that times out fetches nothing,
+  // so the batch is empty.
+  Task<Status> fetch_changes(Context& context, bool advances_idle_logs) {
+    QueryMemory& memory = context.query_memory;
+    const bool is_repeated = discarded_bytes_ > 0;
+    if (is_repeated) {
+      if (!(co_await memory.wait_for_charge(discarded_bytes_, context.get_deadline())).ok())
+        co_return Status();
+      ChangeMerger merger(options_.scope);
+      const bool is_at_start = position_ == options_.start;
+      CO_RETURN_IF_ERROR(co_await merger.open(context, is_at_start ? options_.start : position_,
+                                              !is_at_start || options_.is_resumed));
+      merger_ = std::move(merger);
+      discarded_bytes_ = 0;
+    }
+    const std::size_t source_count = merger_.get_source_count();
+    Result<MemoryCharge> fetch_charge = co_await memory.wait_for_fetch(
+        {source_count * min_fetch_bytes, source_count * ChangeMerger::max_fetch_bytes},
+        context.get_deadline());
+    if (!fetch_charge.ok()) co_return Status();
+    const std::size_t max_bytes = (fetch_charge->get_byte_count() - 1) / source_count + 1;
+    CO_RETURN_IF_ERROR(co_await merger_.fetch_changes(context, advances_idle_logs, max_bytes));
+    fetch_charge->resize(0);
+    const std::size_t byte_count = merger_.get_buffered_bytes();
+    if (is_repeated || memory.raise_charge(byte_count).ok()) {
+      memory.record_bytes(byte_count);
+      co_return Status();
+    }
+    position_ = get_position();
+    merger_ = ChangeMerger(options_.scope);
+    discarded_bytes_ = byte_count;
+    co_return Status();
   }
 
   // Sets uses_feed_ if the feed can continue from the position, and otherwise prepares that.
@@ -152,6 +198,7 @@ class ChangeStream final : public DocumentSource {
       if (!item) position_ = std::max(position_, subscription_->get_position());
       return item;
     }
+    if (discarded_bytes_ > 0) return nullptr;
     if (std::optional<ChangeMerger::Item> item = merger_.pop_change())
       return std::make_shared<const ChangeMerger::Item>(*std::move(item));
     position_ = std::max(position_, ResumeToken::make_after(merger_.get_complete_time()));
@@ -162,10 +209,26 @@ class ChangeStream final : public DocumentSource {
   Task<Status> release_events(Context& context, std::size_t requested_count,
                               std::vector<std::string>& output) {
     std::size_t batch_bytes = 0;
+    std::size_t output_bytes = 0;
     while (!is_exhausted() && batch_bytes < context.services.options.default_batch_bytes &&
            (requested_count == 0 || output.size() < requested_count)) {
+      if (pending_events_.empty()) take_next_changes();
+      const std::size_t chunk_bytes = estimate_chunk_bytes();
+      // The cursor would have to keep the events that exceed the batch.
+      if (chunk_bytes > 0 && !output.empty() &&
+          output_bytes + chunk_bytes > context.services.options.default_batch_bytes)
+        break;
+      const std::size_t byte_count =
+          merger_.get_buffered_bytes() + 2 * output_bytes + event_copy_count * chunk_bytes;
+      if (chunk_bytes > 0 && !context.query_memory.try_raise_charge(byte_count) &&
+          (!output.empty() ||
+           !(co_await context.query_memory.wait_for_charge(byte_count, context.get_deadline()))
+                .ok())) {
+        break;
+      }
       CO_ASSIGN_OR_RETURN(std::vector<std::string> events, co_await build_next_events(context));
-      if (events.empty()) break;
+      if (events.empty() && pending_events_.empty()) break;
+      const std::size_t first_index = output.size();
       // A causally consistent read after these events must see their writes.
       context.observe_operation_time(to_underlying(position_.time));
       for (const std::string& event : events) batch_bytes += event.size();
@@ -174,6 +237,8 @@ class ChangeStream final : public DocumentSource {
       } else {
         append_documents(std::move(events), output);
       }
+      for (const std::string& event : std::span(output).subspan(first_index))
+        output_bytes += event.size();
     }
     co_return Status();
   }
@@ -195,15 +260,28 @@ class ChangeStream final : public DocumentSource {
     return nullptr;
   }
 
-  // Fills pending_events_ with the next released changes, and looks up their small documents.
-  Task<Status> take_next_changes(Context& context) {
-    while (pending_events_.size() < chunk_event_count) {
+  // Fills the empty pending_events_ with the next released changes.
+  void take_next_changes() {
+    last_built_token_ = get_position();
+    has_looked_up_small_ = false;
+    for (std::size_t byte_count = 0;
+         pending_events_.size() < chunk_event_count && byte_count < max_chunk_bytes;) {
       ChangePointer item = pop_next_change();
       if (!item) break;
+      byte_count += get_size(item->change);
       const bool needs_lookup = options_.looks_up_updates && item->change.kind() == Change::UPDATE;
       pending_events_.push_back({std::move(item), needs_lookup});
     }
-    co_return co_await look_up_documents(context, chunk_event_count, max_small_document_bytes);
+  }
+
+  // Of the events that build_next_events returns. A look-up of small documents has its own charge.
+  std::size_t estimate_chunk_bytes() const {
+    std::size_t byte_count = 0;
+    for (const PendingEvent& event : pending_events_)
+      byte_count += get_size(event.item->change) + event.current_document.size();
+    const bool may_be_large =
+        has_looked_up_small_ && !pending_events_.empty() && pending_events_.front().needs_lookup;
+    return byte_count + (may_be_large ? work_sizes::batch_bytes / 2 : 0);
   }
 
   // Looks up the documents of the first `max_count` pending events that need one.
@@ -235,15 +313,19 @@ class ChangeStream final : public DocumentSource {
         *event.item, current.empty() ? document::null_value : DocumentView(current).as_value());
   }
 
-  // The events exceed default_batch_bytes by at most the last.
+  // The events exceed default_batch_bytes by at most the last. They end before a further look-up of
+  // large documents, which needs a larger charge.
   Task<Result<std::vector<std::string>>> build_next_events(Context& context) {
-    if (pending_events_.empty()) CO_RETURN_IF_ERROR(co_await take_next_changes(context));
+    if (!std::exchange(has_looked_up_small_, true)) {
+      CO_RETURN_IF_ERROR(
+          co_await look_up_documents(context, chunk_event_count, max_small_document_bytes));
+    } else if (!pending_events_.empty() && pending_events_.front().needs_lookup) {
+      CO_RETURN_IF_ERROR(co_await look_up_documents(context, large_lookup_count, std::nullopt));
+    }
     std::vector<std::string> events;
     std::size_t byte_count = 0;
-    while (!pending_events_.empty() && byte_count < context.services.options.default_batch_bytes) {
-      if (pending_events_.front().needs_lookup) {
-        CO_RETURN_IF_ERROR(co_await look_up_documents(context, large_lookup_count, std::nullopt));
-      }
+    while (!pending_events_.empty() && !pending_events_.front().needs_lookup &&
+           byte_count < context.services.options.default_batch_bytes) {
       byte_count += events.emplace_back(build_event(pending_events_.front())).size();
       last_built_token_ = pending_events_.front().item->token;
       pending_events_.pop_front();
@@ -302,7 +384,12 @@ class ChangeStream final : public DocumentSource {
   ResumeToken position_;
   MonotonicTime last_fetch_time_{};
   std::deque<PendingEvent> pending_events_;
+  // Precedes the pending events.
   ResumeToken last_built_token_;
+  // The small documents of the pending events have been looked up.
+  bool has_looked_up_small_ = false;
+  // Of the changes after position_ that fetch_changes has discarded with merger_.
+  std::size_t discarded_bytes_ = 0;
   bool is_invalidated_ = false;
 };
 

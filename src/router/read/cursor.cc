@@ -25,10 +25,6 @@ Task<Status> Cursor::append_batch(Context& context, document::Builder& reply,
   std::size_t batch_bytes = 0;
   const bool is_tailable = this->is_tailable();
   bool has_fetched = false;
-  const Options& options = context.services.options;
-  // A batch that can be smaller leaves half of the limit to work that would have to fail.
-  MemoryCharge batch_charge(context.services.running_query_bytes,
-                            options.max_running_query_bytes / (is_single_batch ? 1 : 2));
   for (std::uint64_t count = 0; count < batch_count && !is_exhausted();) {
     if (next_index_ == documents_.size()) {
       if (is_tailable && (count > 0 || std::exchange(has_fetched, true))) break;
@@ -40,10 +36,11 @@ Task<Status> Cursor::append_batch(Context& context, document::Builder& reply,
       // A large batch gets its final capacity at once, because growing it copies all of it.
       const std::size_t expected_bytes = batch_bytes + document_bytes_;
       const bool is_large = expected_bytes > max_bytes / 16;
-      if (is_large) {
-        Status charge = batch_charge.raise_charge(max_bytes);
-        if (!charge.ok() && is_single_batch) co_return charge;
-        if (!charge.ok()) max_bytes = std::min(max_bytes, expected_bytes);
+      if (is_large && is_single_batch) {
+        CO_RETURN_IF_ERROR(
+            co_await context.query_memory.wait_for_batch(max_bytes, context.get_deadline()));
+      } else if (is_large && !context.query_memory.try_charge_batch(max_bytes)) {
+        max_bytes = std::min(max_bytes, expected_bytes);
       }
       reply.reserve(initial_bytes + 2 * kibibyte + (is_large ? max_bytes : expected_bytes));
       continue;

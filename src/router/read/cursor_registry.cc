@@ -105,6 +105,11 @@ Status CursorRegistry::store_cursor(Entries::iterator position, std::unique_ptr<
   const std::size_t bytes = cursor->get_buffered_bytes();
   if (!free_capacity(entry.owner, &Usage::bytes, bytes, options_.max_cursor_bytes)) {
     erase_entry(position);
+    // The client gets this batch. Its next getMore finds no cursor, on which drivers resume.
+    if (cursor->is_tailable()) {
+      displaced_cursor_count_.increment();
+      return {};
+    }
     return make_error(ErrorCode::exceeded_memory_limit,
                       "open cursors would hold more than max_cursor_bytes={}; close unused ones",
                       options_.max_cursor_bytes);

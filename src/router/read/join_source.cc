@@ -212,10 +212,11 @@ class JoinSource final : public DocumentSource {
       running_.push_back({id, std::move(source)});
     }
     // The command's charge is a maximum, so it would not add an inner join's memory to this one's.
-    MemoryCharge outer_charge(context.services.running_query_bytes,
-                              context.services.options.max_running_query_bytes);
-    if (state.is_nested)
-      CO_RETURN_IF_ERROR(outer_charge.raise_charge(input_->get_buffered_bytes() + state_bytes_));
+    MemoryCharge outer_charge;
+    if (state.is_nested) {
+      CO_ASSIGN_OR_RETURN(outer_charge, context.query_memory.add_charge(
+                                            input_->get_buffered_bytes() + state_bytes_));
+    }
     std::vector<SubqueryResults> results(running_.size());
     std::vector<Task<Status>> fetches;
     for (std::size_t index = 0; index < running_.size(); ++index) {

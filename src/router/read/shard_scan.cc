@@ -19,6 +19,8 @@ namespace {
 // A batch has this many more documents for each such size of its filter.
 constexpr std::size_t min_long_filter_bytes = 2 * kibibyte;
 constexpr std::size_t long_filter_documents = 256;
+// The least that a round asks of each shard while the router lacks memory.
+constexpr std::size_t min_batch_bytes = 16 * kibibyte;
 // Of the first windows of a scan that begins with few ranges. The next has all others.
 constexpr std::array first_range_counts = {1, 4};
 
@@ -74,9 +76,10 @@ Task<Status> ShardScan::fetch_documents(Context& context, std::size_t requested_
                                         std::vector<std::string>& output) {
   CHECK(!is_exhausted(), "the scan is exhausted after returned_count={}", returned_count_);
   Dispatcher dispatcher(context, collection_name_);
+  MemoryCharge round_charge;
   while (needs_round()) {
     const std::size_t old_buffered_bytes = has_unsorted_stream_ ? get_buffered_bytes() : 0;
-    Status status = co_await advance_streams(context, dispatcher, requested_count);
+    Status status = co_await advance_streams(context, dispatcher, round_charge, requested_count);
     if (!status.ok()) {
       const bool is_outage = is_internal_code(status.error().code) && !context.admission.is_shed;
       if (!is_outage || !abandon_failed_streams()) co_return status;
@@ -115,11 +118,12 @@ Task<Status> ShardScan::fetch_documents(Context& context, std::size_t requested_
 
 Task<Status> ShardScan::fetch_plans(Context& context) {
   Dispatcher dispatcher(context, collection_name_);
+  MemoryCharge round_charge;
   const auto lacks_plan = [this](const ScanStream& stream) {
     return stream.needs_batch() && !statistics_.contains(stream.part.shard);
   };
   while (!is_planned_ || needs_window() || std::ranges::any_of(streams_, lacks_plan)) {
-    CO_RETURN_IF_ERROR(co_await advance_streams(context, dispatcher, 1));
+    CO_RETURN_IF_ERROR(co_await advance_streams(context, dispatcher, round_charge, 1));
   }
   co_return {};
 }
@@ -139,7 +143,7 @@ bool ShardScan::needs_window() const {
 }
 
 Task<Status> ShardScan::advance_streams(Context& context, Dispatcher& dispatcher,
-                                        std::size_t requested_count) {
+                                        MemoryCharge& round_charge, std::size_t requested_count) {
   CO_ASSIGN_OR_RETURN(CollectionView view, co_await dispatcher.begin_attempt());
   const bool has_same_keys = view.has_same_keys(view_);
   view_ = std::move(view);
@@ -166,7 +170,35 @@ Task<Status> ShardScan::advance_streams(Context& context, Dispatcher& dispatcher
     dispatcher.record_progress();
     co_return {};
   }
-  co_return co_await run_round(context, dispatcher, requested_count);
+  if (count_incomplete_streams() == 0) co_return {};
+  if (!round_charge) {
+    QueryMemory& memory = context.query_memory;
+    const QueryMemory::FetchSize size = get_round_size(context.services.options, requested_count);
+    round_charge = memory.try_charge_fetch(size).value_or(MemoryCharge());
+    if (!round_charge) {
+      // The table may change during the wait, so the round is a new attempt.
+      CO_ASSIGN_OR_RETURN(round_charge,
+                          co_await memory.wait_for_fetch(size, context.get_deadline()));
+      dispatcher.exclude_attempt_time();
+      co_return {};
+    }
+  }
+  co_return co_await run_round(context, dispatcher, requested_count, std::move(round_charge));
+}
+
+std::size_t ShardScan::count_incomplete_streams() const {
+  return std::ranges::count(streams_, false, &ScanStream::is_complete);
+}
+
+QueryMemory::FetchSize ShardScan::get_round_size(const Options& options,
+                                                 std::size_t requested_count) const {
+  const std::size_t stream_count = count_incomplete_streams();
+  const std::size_t min_bytes = std::max(work_sizes::slice_bytes, stream_count * min_batch_bytes);
+  // A shard combines the groups of one batch only, so its stages get a whole round.
+  if (!scan_.stages().empty()) return {min_bytes, stream_count * options.scan_round_bytes};
+  const bool needs_one_document = requested_count == 1 && !is_ordered_;
+  return {min_bytes, needs_one_document ? std::min(min_bytes, options.scan_round_bytes)
+                                        : options.scan_round_bytes};
 }
 
 bool ShardScan::abandon_failed_streams() {
@@ -337,26 +369,26 @@ std::vector<ScanStream*> ShardScan::select_streams(const Dispatcher& dispatcher)
 }
 
 Task<Status> ShardScan::run_round(Context& context, Dispatcher& dispatcher,
-                                  std::size_t requested_count) {
-  const auto stream_count =
-      static_cast<std::size_t>(std::ranges::count(streams_, false, &ScanStream::is_complete));
-  if (stream_count == 0) co_return {};
+                                  std::size_t requested_count, MemoryCharge round_charge) {
   // A shard plans each batch again, so a long filter needs long batches for a linear cost.
   if (requested_count > 0 && !can_omit_filter_)
     requested_count += get_window_filter().size() / min_long_filter_bytes * long_filter_documents;
   const BatchLimits limits{
       static_cast<std::uint32_t>(
           std::min<std::size_t>(requested_count, std::numeric_limits<std::uint32_t>::max())),
-      static_cast<std::uint32_t>(context.services.options.scan_round_bytes / stream_count + 1)};
+      static_cast<std::uint32_t>(round_charge.get_byte_count() / count_incomplete_streams() + 1)};
   const std::vector<ScanStream*> streams = select_streams(dispatcher);
   std::vector<Task<Status>> calls;
   calls.reserve(streams.size());
   for (ScanStream* stream : streams) {
     dispatcher.announce_read(stream->part.shard, read_);
-    calls.push_back(reads_by_key_ ? get_batch(dispatcher, *stream)
+    calls.push_back(reads_by_key_ ? get_batch(dispatcher, *stream, limits)
                                   : scan_batch(context, dispatcher, *stream, limits));
   }
   std::vector<Status> results = co_await await_calls(context.services.runtime, std::move(calls));
+  // A sort charges its buffers itself, and fails if they exceed the limit.
+  if (!is_ordered_) context.query_memory.record_bytes(get_buffered_bytes());
+  round_charge = {};
   const bool has_progress = results.empty() || std::ranges::any_of(results, &Status::ok);
   for (std::size_t index = 0; index < results.size(); ++index) {
     Status& result = results[index];
@@ -462,7 +494,7 @@ Task<> ShardScan::accept_batch(ScanStream& stream, messages::ScanReply& reply) {
   statistics.examined_documents += reply.examined_documents();
 }
 
-Task<Status> ShardScan::get_batch(Dispatcher& dispatcher, ScanStream& stream) {
+Task<Status> ShardScan::get_batch(Dispatcher& dispatcher, ScanStream& stream, BatchLimits limits) {
   IntervalSet& intervals = stream.part.intervals;
   messages::GetRequest request;
   dispatcher.fill_header(*view_.table, stream.part.shard, *request.mutable_header());
@@ -472,6 +504,7 @@ Task<Status> ShardScan::get_batch(Dispatcher& dispatcher, ScanStream& stream) {
     request.set_projection(scan_.projection());
     request.set_projection_error_field(scan_.projection_error_field());
   }
+  request.set_max_bytes(limits.max_bytes);
   if (!scan_.let_variables().empty()) request.set_let_variables(scan_.let_variables());
   const ReadSettings settings = get_read_settings(stream);
   CO_ASSIGN_OR_RETURN(messages::GetReply reply,

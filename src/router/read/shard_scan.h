@@ -71,7 +71,7 @@ class ShardScan final : public DocumentSource {
   bool needs_round() const;
   bool needs_window() const;
   // Brings the streams up to the current routing table, then asks each that needs it for a batch.
-  Task<Status> advance_streams(Context& context, Dispatcher& dispatcher,
+  Task<Status> advance_streams(Context& context, Dispatcher& dispatcher, MemoryCharge& round_charge,
                                std::size_t requested_count);
   // Ends the streams whose last call failed, if the result may be partial. Returns false if none.
   bool abandon_failed_streams();
@@ -85,12 +85,15 @@ class ShardScan final : public DocumentSource {
   // Replaces the streams whose keys have moved. Returns true if it has read shards' logs for that.
   Task<Result<bool>> repartition_streams(Context& context);
   std::vector<ScanStream*> select_streams(const Dispatcher& dispatcher);
-  Task<Status> run_round(Context& context, Dispatcher& dispatcher, std::size_t requested_count);
+  std::size_t count_incomplete_streams() const;
+  QueryMemory::FetchSize get_round_size(const Options& options, std::size_t requested_count) const;
+  Task<Status> run_round(Context& context, Dispatcher& dispatcher, std::size_t requested_count,
+                         MemoryCharge round_charge);
   messages::ScanRequest make_request(const Dispatcher& dispatcher, const ScanStream& stream,
                                      BatchLimits limits) const;
   Task<Status> scan_batch(Context& context, Dispatcher& dispatcher, ScanStream& stream,
                           BatchLimits limits);
-  Task<Status> get_batch(Dispatcher& dispatcher, ScanStream& stream);
+  Task<Status> get_batch(Dispatcher& dispatcher, ScanStream& stream, BatchLimits limits);
   Task<> accept_batch(ScanStream& stream, messages::ScanReply& reply);
   void return_documents(std::string documents, std::vector<std::string>& output);
   const std::string& get_window_filter() const {
