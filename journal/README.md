@@ -70,6 +70,7 @@ The files describe the code at the time of the decision. [bugs/](bugs) has one w
 - [Retry records that cost almost nothing](retry_records.md)
 - [Writes that exceed a quantum or a log entry](large_writes.md)
 - [Keeping large documents and index builds within the memory bound](memory_bound.md)
+- [One set of memory budgets for each node](memory_budget.md)
 - [Planning index scans without a multikey flag](secondary_indexes.md)
 - [Choosing a query's plan by trials](query_planner.md)
 - [Joins in the router, and sorts that exceed memory](joins_and_spilling.md)

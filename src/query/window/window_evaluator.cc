@@ -18,6 +18,10 @@ namespace {
 using Feeding = WindowFunction::Feeding;
 using Kind = WindowFunction::Kind;
 
+constexpr std::size_t block_row_count = 1024;
+
+std::size_t get_size(const Value& state) { return sizeof(state) + state.view().payload().size(); }
+
 bool is_date(ValueView value) { return value.type() == BsonType::date; }
 
 // A row's fields are named by their indexes, since a missing value leaves none.
@@ -189,17 +193,30 @@ Status WindowEvaluator::add_row(Accumulator& accumulator, std::size_t row_index)
   return make_memory_error("one window of $setWindowFields", memory_limit_bytes_);
 }
 
+Status WindowEvaluator::compute_suffix_states(std::size_t begin_index) {
+  for (const Value& state : std::exchange(suffix_states_, {})) suffix_bytes_ -= get_size(state);
+  for (std::size_t index = split_index_ - block_states_.size() * block_row_count;
+       index > begin_index && suffix_states_.size() < block_row_count; --index) {
+    ASSIGN_OR_RETURN(const auto suffix, make_accumulator());
+    RETURN_IF_ERROR(add_row(*suffix, index - 1));
+    const std::vector<Value>& states = suffix_states_.empty() ? block_states_ : suffix_states_;
+    if (!states.empty()) RETURN_IF_ERROR(suffix->merge_state(states.back()));
+    suffix_bytes_ += get_size(suffix_states_.emplace_back(suffix->get_state()));
+  }
+  return {};
+}
+
 Status WindowEvaluator::restart_accumulation(Window window) {
+  block_states_.clear();
   suffix_states_.clear();
   suffix_bytes_ = 0;
   const bool will_slide = function_.bounds.lower_offset || function_.bounds.lower_value;
   split_index_ = will_slide && function_.feeding != Feeding::values ? window.end : window.begin;
-  for (std::size_t index = split_index_; index-- > window.begin;) {
-    ASSIGN_OR_RETURN(const auto suffix, make_accumulator());
-    RETURN_IF_ERROR(add_row(*suffix, index));
-    if (!suffix_states_.empty()) RETURN_IF_ERROR(suffix->merge_state(suffix_states_.back()));
-    suffix_bytes_ +=
-        sizeof(Value) + suffix_states_.emplace_back(suffix->get_state()).view().payload().size();
+  RETURN_IF_ERROR(compute_suffix_states(window.begin));
+  while (split_index_ - window.begin > (block_states_.size() + 1) * block_row_count) {
+    block_states_.push_back(std::move(suffix_states_.back()));
+    suffix_states_.pop_back();
+    RETURN_IF_ERROR(compute_suffix_states(window.begin));
   }
   window_ = {window.begin, split_index_};
   ASSIGN_OR_RETURN(tail_, make_accumulator());
@@ -217,7 +234,13 @@ Result<Value> WindowEvaluator::accumulate_window(Window window) {
   window_ = window;
   if (window.begin == split_index_) return result_ = tail_->get_result();
   ASSIGN_OR_RETURN(const auto whole, make_accumulator());
-  RETURN_IF_ERROR(whole->merge_state(suffix_states_[split_index_ - window.begin - 1]));
+  const std::size_t suffix_index = split_index_ - window.begin - 1;
+  if (suffix_index / block_row_count < block_states_.size()) {
+    for (; block_states_.size() > suffix_index / block_row_count; block_states_.pop_back())
+      suffix_bytes_ -= get_size(block_states_.back());
+    RETURN_IF_ERROR(compute_suffix_states(window.begin));
+  }
+  RETURN_IF_ERROR(whole->merge_state(suffix_states_[suffix_index % block_row_count]));
   if (window.end > split_index_) RETURN_IF_ERROR(whole->merge_state(tail_->get_state()));
   return result_ = whole->get_result();
 }

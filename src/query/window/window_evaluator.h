@@ -72,6 +72,8 @@ class WindowEvaluator {
   Status add_row(Accumulator& accumulator, std::size_t row_index) const;
   Result<Value> accumulate_window(Window window);
   Status restart_accumulation(Window window);
+  // Fills suffix_states_ for the block after those of block_states_, from row `begin_index` on.
+  Status compute_suffix_states(std::size_t begin_index);
   Result<Value> compute_derivative(Window window) const;
   Value compute_rank(std::size_t row_index);
   Value compute_exponential_average(ValueView input);
@@ -86,10 +88,12 @@ class WindowEvaluator {
   Value result_;
   Window window_;
 
-  // A sliding window as two stacks. suffix_states_[i] is the state of the i + 1 rows before
-  // split_index_, and `tail_` holds the window's rows from there on. So each row is added at most
-  // twice, and nothing is ever subtracted, which would lose precision.
+  // A sliding window as two stacks: the states of the rows from some row to split_index_, and
+  // `tail_` with the window's rows from there on. Nothing is ever subtracted, which would lose
+  // precision. Only the states of one block of rows are kept, and the longest of each later block,
+  // from which the others are computed again. So each row is added at most three times.
   std::size_t split_index_ = 0;
+  std::vector<Value> block_states_;
   std::vector<Value> suffix_states_;
   std::size_t suffix_bytes_ = 0;
   std::unique_ptr<Accumulator> tail_;

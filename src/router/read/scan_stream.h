@@ -62,6 +62,8 @@ struct ScanStream {
   bool needs_sort = false;
   // Its last call failed.
   bool has_failed = false;
+  // At most the documents that the shard has sent in the requested order.
+  std::uint64_t sorted_count = 0;
   ScanBuffer buffer;
   // See Transaction::used_versions.
   std::shared_ptr<const std::pair<ShardId, std::uint64_t>> used_version;

@@ -478,6 +478,12 @@ Task<> ShardScan::accept_batch(ScanStream& stream, messages::ScanReply& reply) {
     stream.part.intervals = document::intersect_interval_sets(stream.part.intervals, remaining);
     stream.is_complete = stream.part.intervals.empty();
   }
+  if (is_ordered_ && reply.is_sorted()) stream.sorted_count += reply.documents_size();
+  // The shard keeps no snapshot beyond the limit, and a spilled sort would read on to the end.
+  if (scan_.limit() > 0 && stream.sorted_count >= scan_.limit()) {
+    stream.is_complete = true;
+    stream.lease.reset();
+  }
   for (int index = 0; index < reply.documents_size(); ++index) {
     stream.buffer.append_entry({index < reply.sort_keys_size()
                                     ? std::move(*reply.mutable_sort_keys(index))

@@ -24,6 +24,7 @@ Error make_aborted_error(const LogContext& context) {
 
 TransactionTable::TransactionTable(Runtime& runtime, LogContext& context)
     : context_(context),
+      memory_charge_(get_memory_budget(runtime, MemoryUse::transactions).add_charge(0)),
       added_(runtime),
       prepared_count_(runtime.get_metrics().get_gauge(
           "waybill_prepared_transactions", "Transactions that await their coordinator.")),
@@ -105,9 +106,10 @@ Status TransactionTable::add_write(Transaction& transaction, WriteSet::Write wri
   WriteSet& write_set = transaction.write_set;
   const Options& options = context_.options;
   byte_count_ -= write_set.get_byte_count();
-  memory_bytes_ -= write_set.get_memory_bytes();
+  const std::size_t other_bytes = memory_charge_.get_byte_count() - write_set.get_memory_bytes();
   write_set.add_write(std::move(write), std::move(first_event), index_entries);
-  memory_bytes_ += write_set.get_memory_bytes();
+  memory_charge_.resize(other_bytes + write_set.get_memory_bytes());
+  context_.store.resize_value_cache();
   byte_count_ += write_set.get_byte_count();
   if (write_set.get_document_count() > options.max_transaction_documents ||
       write_set.get_memory_bytes() - write_set.get_event_bytes() > options.max_transaction_bytes) {
@@ -121,7 +123,8 @@ Status TransactionTable::add_write(Transaction& transaction, WriteSet::Write wri
                       "can have at most {} bytes on one shard",
                       options.max_transaction_bytes);
   }
-  if (memory_bytes_ <= options.max_total_transaction_bytes) return check_decision_space();
+  if (memory_charge_.get_byte_count() <= options.max_total_transaction_bytes)
+    return check_decision_space();
   return make_error(ErrorCode::write_conflict,
                     "the open transactions on {} have written more than {} bytes",
                     context_.replica.get_replica_set().name(), options.max_total_transaction_bytes);
@@ -141,7 +144,7 @@ Status TransactionTable::check_decision_space() const {
 void TransactionTable::discard_writes(Transaction& transaction) {
   WriteSet write_set = std::exchange(transaction.write_set, {});
   byte_count_ -= write_set.get_byte_count();
-  memory_bytes_ -= write_set.get_memory_bytes();
+  memory_charge_.resize(memory_charge_.get_byte_count() - write_set.get_memory_bytes());
   if (write_set.get_memory_bytes() > context_.options.slice_bytes)
     destroy_in_background(context_.runtime, std::move(write_set));
 }

@@ -7,6 +7,7 @@
 
 #include "messages/transaction.pb.h"
 #include "messages/transaction_id.h"
+#include "runtime/memory_budget.h"
 #include "shard/state/contexts.h"
 #include "shard/transaction/lock_table.h"
 #include "shard/transaction/write_set.h"
@@ -102,7 +103,7 @@ class TransactionTable {
   Transactions transactions_;
   // Of all write sets.
   std::size_t byte_count_ = 0;
-  std::size_t memory_bytes_ = 0;
+  MemoryCharge memory_charge_;
   Condition added_;
   Gauge& prepared_count_;
   Gauge& lost_decision_count_;

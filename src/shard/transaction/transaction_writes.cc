@@ -240,6 +240,7 @@ Task<Result<StatementResult>> StatementWriter::execute_statement(int index) {
   const std::size_t byte_count = get_document_bytes(input.document) +
                                  get_document_bytes(input.inserted_document) +
                                  (input.statement ? input.statement->get_byte_count() : 0);
+  const std::size_t effect_bytes = estimate_effect_bytes(input.statement.get(), byte_count);
   auto plan = [input = std::move(input), limits = PlanLimits(context_.options)] {
     return plan_write(input, limits);
   };
@@ -247,7 +248,7 @@ Task<Result<StatementResult>> StatementWriter::execute_statement(int index) {
   if (!planned) {
     CO_ASSIGN_OR_RETURN(
         effect_charge_,
-        co_await acquire_effect_charge(context_.runtime, 2 * byte_count, reader_.get_deadline()));
+        co_await acquire_effect_charge(context_.runtime, effect_bytes, reader_.get_deadline()));
     planned = co_await run_in_background(context_.runtime, ThreadPool::compute, std::move(plan));
   }
   CO_ASSIGN_OR_RETURN(PlannedWrite write, *std::move(planned));

@@ -252,7 +252,9 @@ class DeferredWrite final : public WriteBatch::Preparation {
 
   Task<Status> charge_effect(MonotonicTime deadline) {
     MemoryBudget& budget = get_memory_budget(context_.runtime, MemoryUse::write_effects);
-    std::optional<MemoryCharge> charge = budget.try_acquire(work_sizes::batch_bytes);
+    // The size lock admits one large input at a time.
+    const std::size_t byte_count = estimate_effect_bytes(attempt_->input.statement.get(), 0);
+    std::optional<MemoryCharge> charge = budget.try_acquire(byte_count);
     if (charge) {
       effect_charge_ = *std::move(charge);
       co_return Status();
@@ -260,7 +262,7 @@ class DeferredWrite final : public WriteBatch::Preparation {
     // The request of a router that reads no replies waits long, which must not stop other writes.
     size_lock_.reset();
     CO_ASSIGN_OR_RETURN(effect_charge_,
-                        co_await acquire_effect_charge(context_.runtime, 0, deadline));
+                        co_await acquire_effect_charge(context_.runtime, byte_count, deadline));
     // It has passed the lock's queue, in which its charge would delay smaller writes.
     co_return co_await acquire_size_lock(deadline, /*has_priority=*/true);
   }
@@ -400,11 +402,19 @@ Result<StatementResult> stage_write(DocumentWriter::State& state, WriteBatch& wr
 
 }  // namespace
 
-Task<Result<MemoryCharge>> acquire_effect_charge(Runtime& runtime, std::size_t input_bytes,
+// Any statement can build a large document, and findAndModify a second one.
+std::size_t estimate_effect_bytes(const CompiledStatement* statement, std::size_t input_bytes) {
+  const std::size_t document_count = statement == nullptr            ? 0
+                                     : statement->returns_document() ? 2
+                                                                     : 1;
+  return std::max(2 * input_bytes, document_count * work_sizes::batch_bytes);
+}
+
+Task<Result<MemoryCharge>> acquire_effect_charge(Runtime& runtime, std::size_t byte_count,
                                                  MonotonicTime deadline) {
   MemoryBudget& budget = get_memory_budget(runtime, MemoryUse::write_effects);
-  std::optional<MemoryCharge> charge = co_await run_with_deadline(
-      runtime, make_task(budget.acquire(std::max(input_bytes, work_sizes::batch_bytes))), deadline);
+  std::optional<MemoryCharge> charge =
+      co_await run_with_deadline(runtime, make_task(budget.acquire(byte_count)), deadline);
   if (charge) co_return *std::move(charge);
   co_return make_error(ErrorCode::overloaded,
                        "a write waited for the memory of earlier large writes until its deadline");

@@ -26,8 +26,9 @@ Task<Status> compile_statement(LogContext& context, std::shared_ptr<CompiledStat
 // Resets `statement`, which may be null, and destroys a large one in the background.
 void release_statement(LogContext& context, std::shared_ptr<CompiledStatement>& statement);
 
-// Returns the charge under which a write of `input_bytes` is evaluated in the background.
-Task<Result<MemoryCharge>> acquire_effect_charge(Runtime& runtime, std::size_t input_bytes,
+// Returns the charge for the evaluation of a write in the background. `statement` may be null.
+std::size_t estimate_effect_bytes(const CompiledStatement* statement, std::size_t input_bytes);
+Task<Result<MemoryCharge>> acquire_effect_charge(Runtime& runtime, std::size_t byte_count,
                                                  MonotonicTime deadline);
 
 class DocumentWriter {

@@ -31,6 +31,8 @@ COLLECTIONS = {
     "big": (1000, 400_000),
     "large": (24, 4_000_000),
 }
+# By collection: a time before its last documents.
+START_TIMES = {}
 SEED_TEXT = {"$substrBytes": ["$text", 0, 20_000]}
 BUILT_TEXT = {"$concat": [SEED_TEXT] * 200}
 
@@ -45,6 +47,12 @@ def select_keys(name, number, key_count):
 
 def make_aggregate(name, *stages):
     return {"aggregate": name, "pipeline": stages, "cursor": {}}
+
+
+def make_stream(name, *stages):
+    return make_aggregate(
+        name, {"$changeStream": {"startAtOperationTime": START_TIMES.get(name)}}, *stages
+    )
 
 
 def make_bulk_update(name, number):
@@ -99,6 +107,12 @@ KINDS = {
             {"$unwind": "$copy"},
         ),
     },
+    "streams": {
+        "stream": lambda number: make_stream("medium"),
+        "filtered_stream": lambda number: make_stream(
+            "medium", {"$match": {"documentKey._id": number}}
+        ),
+    },
     "updates": {
         "medium_updates": lambda number: make_bulk_update("medium", number),
         "big_updates": lambda number: make_bulk_update("big", number),
@@ -120,6 +134,7 @@ KINDS = {
             "medium", {"_id": 1000 + number}, [{"$set": {"built": BUILT_TEXT}}]
         ),
         "insert": lambda number: {"insert": "new", "documents": [{"text": "x" * 2000}] * 50},
+        "large_insert": lambda number: {"insert": "new", "documents": [{"text": "x" * 1_000_000}]},
         "delete_many": lambda number: {
             "delete": "big",
             "deletes": [{"q": {"group": number % 100}, "limit": 0}],
@@ -133,6 +148,8 @@ def load_collection(database, name):
     database[name].create_index("group")
     batch_size = max(1, 4_000_000 // size)
     for start in range(0, count, batch_size):
+        if start + 2 * batch_size <= count or start == 0:
+            START_TIMES[name] = database.command("find", name, limit=1)["operationTime"]
         database[name].insert_many(
             {"_id": key, "group": key % 100, "text": f"{key}".ljust(size, "x")}
             for key in range(start, min(start + batch_size, count))
