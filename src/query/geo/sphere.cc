@@ -21,6 +21,7 @@ bool search_within_budget(const auto& range, const auto& predicate) {
   });
 }
 
+// NOLINTNEXTLINE(bugprone-return-const-ref-from-parameter): the argument is a part of a Shape.
 const EdgeSet& get_outline(const EdgeSet& line) { return line; }
 const EdgeSet& get_outline(const Area& area) { return area.boundary; }
 
