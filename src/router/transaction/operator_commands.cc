@@ -2,6 +2,7 @@
 
 #include "messages/transaction_id.h"
 #include "messages/transaction_methods.h"
+#include "router/auth/auth.h"
 #include "router/context.h"
 #include "router/transaction/transaction_commands.h"
 
@@ -9,6 +10,22 @@ namespace waybill::router {
 namespace {
 
 namespace methods = messages::transaction_methods;
+
+// Returns the result of `call_shard`, which sends `request`. It is repeated with a renewed
+// authorization while the shard refuses request.users_version.
+template <typename Request, typename Call>
+std::invoke_result_t<Call&, const Request&> call_as_user(Context& context, Request request,
+                                                         Call call_shard) {
+  const std::uint64_t& users_version = context.connection.login.users_version;
+  while (true) {
+    request.set_users_version(users_version);
+    auto reply = co_await call_shard(request);
+    if (reply.ok() || reply.error().code != ErrorCode::stale_users) co_return reply;
+    CO_RETURN_IF_ERROR(
+        co_await auth::recover_from_stale_users(context, reply.error(), context.get_deadline()));
+    if (users_version == request.users_version()) co_return reply;
+  }
+}
 
 void append_transaction(document::Builder& reply, std::string_view shard_name,
                         const messages::TransactionDescription& description) {
@@ -35,17 +52,21 @@ Task<Status> run_list_transactions(Context& context) {
   Services& services = context.services;
   CO_RETURN_IF_ERROR(context.request.arguments.finish());
   CO_RETURN_IF_ERROR(co_await services.shards.reload_shards(context.get_deadline()));
-  const messages::ListTransactionsRequest request;
+  const MonotonicTime deadline =
+      services.runtime.get_deadline_after(services.options.attempt_timeout);
   std::vector<std::string> names;
   std::vector<Task<Result<messages::ListTransactionsReply>>> calls;
   for (const auto& [shard, state] : services.shards.get_shards()) {
     if (!state.is_listed) continue;
     names.push_back(services.shards.get_shard_name(shard));
-    calls.push_back(state.client->call_primary_idempotent(
-        methods::list_transactions, request,
-        services.runtime.get_deadline_after(services.options.attempt_timeout)));
+    const auto call_shard = [&client = *state.client, deadline](const auto& request) {
+      return client.call_primary_idempotent(methods::list_transactions, request, deadline);
+    };
+    calls.push_back(call_as_user(context, messages::ListTransactionsRequest(), call_shard));
   }
   const auto replies = co_await when_all(services.runtime, std::move(calls));
+  // A shard that has refused the user is not unavailable.
+  CO_RETURN_IF_ERROR(auth::renew_authorization(context));
   document::Builder silent_names = document::Builder::make_array();
   context.reply.begin_array("transactions");
   for (std::size_t index = 0; index < replies.size(); ++index) {
@@ -82,8 +103,11 @@ Task<Status> run_resolve_transaction(Context& context) {
   CO_RETURN_IF_ERROR(co_await services.shards.reload_shards(context.get_deadline()));
   for (const auto& [shard, state] : services.shards.get_shards()) {
     if (!state.is_listed || services.shards.get_shard_name(shard) != shard_name) continue;
-    CO_RETURN_IF_ERROR(co_await state.client->call_primary(methods::finish_transaction, request,
-                                                           context.get_deadline()));
+    const auto call_shard = [&client = *state.client,
+                             deadline = context.get_deadline()](const auto& sent) {
+      return client.call_primary(methods::finish_transaction, sent, deadline);
+    };
+    CO_RETURN_IF_ERROR(co_await call_as_user(context, std::move(request), call_shard));
     co_return Status();
   }
   co_return make_error(ErrorCode::shard_not_found, "the cluster has no shard '{}'", shard_name);

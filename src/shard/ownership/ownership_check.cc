@@ -160,17 +160,11 @@ Task<Result<const Collection*>> OwnershipCheck::admit_after_locks(
   co_return co_await admit_request(header, access, deadline);
 }
 
-Error make_stale_users_error(const Options& options, std::uint64_t users_version) {
-  Error error = make_error(ErrorCode::stale_users, "a revocation has followed users_version={}",
-                           users_version);
-  error.detail = options.replication.initial_set.name();
-  return error;
-}
-
 Error OwnershipCheck::describe_refusal(Verdict verdict, const messages::RequestHeader& header) {
   const std::uint64_t incarnation = header.incarnation();
   if (verdict == Verdict::stale_users)
-    return make_stale_users_error(options_, header.users_version());
+    return messages::make_stale_users_error(header.users_version(),
+                                            options_.replication.initial_set.name());
   if (verdict == Verdict::dropped) {
     WAYBILL_PROBE(runtime_, "shard_dropped_incarnation_refused");
     stale_rejections_.increment();

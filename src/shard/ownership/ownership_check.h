@@ -89,6 +89,4 @@ class OwnershipCheck {
 std::vector<KeyInterval> get_covered_intervals(const Collection& collection,
                                                const KeyAccess& access);
 
-Error make_stale_users_error(const Options& options, std::uint64_t users_version);
-
 }  // namespace waybill::shard

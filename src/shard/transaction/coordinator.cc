@@ -2,7 +2,7 @@
 
 #include "messages/transaction_methods.h"
 #include "runtime/backoff.h"
-#include "shard/ownership/ownership_check.h"
+#include "shard/administration/user_replication.h"
 #include "shard/transaction/commit_entry.h"
 #include "shard/transaction/transaction_keys.h"
 #include "storage/store/range_reader.h"
@@ -74,11 +74,12 @@ Task<Result<Decision>> Coordinator::commit_transaction(messages::CommitTransacti
   TransactionPointer transaction = context_.transactions.find_transaction(request.transaction_id());
   if (transaction && transaction->is_active() &&
       transaction->term == replication::Term{resolution.coordinator_term()}) {
-    if (!context_.catalog.get_users().is_stale(request.users_version())) {
+    const Status authorization = check_users_version(context_, request.users_version());
+    if (authorization.ok()) {
       context_.catalog.get_locks().begin_commit(*transaction);
       tasks_.spawn(run_commit(std::move(transaction), std::move(request)));
     } else if (request.accepts_stale_users()) {
-      co_return make_stale_users_error(context_.options, request.users_version());
+      co_return authorization.error();
     }
   }
   co_return co_await resolve_transaction(std::move(resolution));

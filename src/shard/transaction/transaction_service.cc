@@ -1,6 +1,7 @@
 #include "shard/transaction/transaction_service.h"
 
 #include "messages/transaction_methods.h"
+#include "shard/administration/user_replication.h"
 #include "shard/execution/request_gate.h"
 #include "shard/transaction/record_expiry.h"
 #include "shard/transaction/statements.h"
@@ -21,9 +22,11 @@ std::string_view get_state_name(const Transaction& transaction) {
   return transaction.is_active() ? "active" : "committing";
 }
 
-Task<Result<messages::ListTransactionsReply>> list_transactions(TransactionContext& context) {
+Task<Result<messages::ListTransactionsReply>> list_transactions(
+    TransactionContext& context, const messages::ListTransactionsRequest& request) {
   constexpr int max_listed_count = 1000;
   CO_RETURN_IF_ERROR(context.replica.check_primary());
+  CO_RETURN_IF_ERROR(check_users_version(context, request.users_version()));
   messages::ListTransactionsReply reply;
   for (const auto& [id, transaction] : context.transactions.get_transactions()) {
     if (transaction->get_lock_count() == 0) continue;
@@ -35,6 +38,12 @@ Task<Result<messages::ListTransactionsReply>> list_transactions(TransactionConte
     if (reply.transactions_size() == max_listed_count) break;
   }
   co_return reply;
+}
+
+Task<Status> finish_transaction(TransactionContext& context, Participant& participant,
+                                const messages::FinishTransactionRequest& request) {
+  CO_RETURN_IF_ERROR(check_users_version(context, request.users_version()));
+  co_return co_await participant.finish_transaction(request);
 }
 
 }  // namespace
@@ -63,7 +72,7 @@ void TransactionService::register_handlers(rpc::Server& server) {
   server.register_handler(methods::open_snapshot,
                           [this](auto&& request) { return open_snapshot(context_, request); });
   server.register_handler(methods::list_transactions,
-                          [this](auto&& /*request*/) { return list_transactions(context_); });
+                          [this](auto&& request) { return list_transactions(context_, request); });
   server.register_handler(methods::check_absent_name, [this](auto&& request) {
     return acknowledge(check_absent_name(context_, request));
   });
@@ -89,7 +98,7 @@ void TransactionService::register_handlers(rpc::Server& server) {
     return participant_.prepare_transaction(request);
   });
   server.register_handler(methods::finish_transaction, [this](auto&& request) {
-    return acknowledge(participant_.finish_transaction(request));
+    return acknowledge(finish_transaction(context_, participant_, request));
   });
 }
 
