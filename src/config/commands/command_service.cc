@@ -186,7 +186,8 @@ Task<Result<messages::ConfigAcknowledgement>> CommandService::await_revocations(
 Task<Result<messages::ConfirmShardReply>> CommandService::confirm_shard_and_users(
     const messages::ConfirmShardRequest& request) {
   CO_ASSIGN_OR_RETURN(messages::ConfirmShardReply reply, co_await confirm_shard(context_, request));
-  if (reply.difference().empty()) attach_users(context_, request.catalog().users_version(), reply);
+  if (reply.difference().empty() || !reply.unconfirmed_incarnations().empty())
+    attach_users(context_, request.catalog().users_version(), reply);
   co_return reply;
 }
 

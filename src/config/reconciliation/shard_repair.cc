@@ -1,6 +1,7 @@
 #include "config/reconciliation/shard_repair.h"
 
 #include <algorithm>
+#include <span>
 #include <variant>
 
 #include "config/commands/cluster_plans.h"
@@ -42,6 +43,30 @@ std::vector<ShardStep> plan_repairs(const Context& context, const messages::Shar
   std::vector<ShardStep> repairs = plan_shard_steps(desired, state);
   repairs.resize(std::min(repairs.size(), max_repair_count));
   return repairs;
+}
+
+// Returns ConfirmShardReply.unconfirmed_incarnations, or none if a repair changes the shard's
+// ranges.
+std::vector<std::uint64_t> list_unconfirmed_incarnations(const Catalog& catalog,
+                                                         std::span<const ShardStep> repairs) {
+  // Further repairs have been omitted.
+  if (repairs.empty() || repairs.size() == max_repair_count) return {};
+  std::vector<std::uint64_t> incarnations;
+  for (const ShardStep& repair : repairs) {
+    if (const auto* drop = std::get_if<messages::DropIncarnationRequest>(&repair.request)) {
+      incarnations.push_back(drop->incarnation());
+    } else if (const auto* build = std::get_if<messages::SetIndexesRequest>(&repair.request)) {
+      incarnations.push_back(build->metadata().incarnation());
+    } else {
+      return {};
+    }
+  }
+  // restart_renames has not run.
+  for (const auto& [name, collection] : catalog.collections) {
+    if (collection.record.state() == CollectionRecord::RENAMING)
+      incarnations.push_back(to_underlying(collection.get_incarnation()));
+  }
+  return incarnations;
 }
 
 // A repair may create such a collection on the shard before its session marks have arrived.
@@ -212,6 +237,10 @@ Task<Result<messages::ConfirmShardReply>> confirm_shard(
   if (reply.lacks_migration()) {
     reply.set_difference("a migration");
     co_return reply;
+  }
+  if (!request.has_accepted_loss()) {
+    for (const std::uint64_t incarnation : list_unconfirmed_incarnations(context.catalog, repairs))
+      reply.add_unconfirmed_incarnations(incarnation);
   }
   // A backfill that is about to begin has found no lost ranges.
   if (std::ranges::any_of(repairs, &ShardStep::adds_lost_ranges))

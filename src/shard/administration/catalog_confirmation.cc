@@ -2,7 +2,10 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <algorithm>
+
 #include "messages/config_methods.h"
+#include "messages/global_index.h"
 #include "shard/administration/config_record.h"
 #include "shard/administration/shard_claim.h"
 #include "shard/administration/user_replication.h"
@@ -36,11 +39,15 @@ CatalogConfirmation::CatalogConfirmation(LogContext& context, rpc::Client& clien
 }
 
 Task<> CatalogConfirmation::confirm_catalog() {
-  const absl::Cleanup withdraw = [this] { context_.catalog.set_unlogged_confirmation(0); };
+  const absl::Cleanup withdraw = [this] {
+    context_.catalog.set_unlogged_confirmation(0);
+    partial_confirmation_.reset();
+  };
   while (true) {
     // The first claim of a shard that has lost it begins a wait within the term.
     while (!awaits_confirmation(context_)) {
       cause_.clear();
+      partial_confirmation_.reset();
       co_await context_.catalog.wait_for_change();
     }
     const Status status = co_await request_confirmation();
@@ -77,9 +84,14 @@ Task<Status> CatalogConfirmation::request_confirmation() {
     }
     co_return co_await log_history_gap("the shard has lost a change of its ranges");
   }
-  if (!reply.difference().empty())
-    co_return make_error(ErrorCode::shard_behind, "it lacks {}", reply.difference());
   if (reply.has_users()) CO_RETURN_IF_ERROR(co_await commit_users(context_, reply.users()));
+  if (!reply.difference().empty()) {
+    const auto& incarnations = reply.unconfirmed_incarnations();
+    partial_confirmation_.reset();
+    if (!incarnations.empty())
+      partial_confirmation_ = {list.config_set_id(), {incarnations.begin(), incarnations.end()}};
+    co_return make_error(ErrorCode::shard_behind, "it lacks {}", reply.difference());
+  }
   Status status = co_await commit_confirmation(context_);
   if (!status.ok()) context_.catalog.set_unlogged_confirmation(0);
   co_return status;
@@ -96,12 +108,29 @@ Task<Status> CatalogConfirmation::log_history_gap(std::string_view cause) {
   co_return Status();
 }
 
-Task<Status> CatalogConfirmation::wait_for_confirmation() const {
+bool CatalogConfirmation::is_collection_confirmed(IncarnationId incarnation) const {
+  if (!partial_confirmation_ ||
+      partial_confirmation_->config_set_id != context_.catalog.get_config_set_id() ||
+      std::ranges::count(partial_confirmation_->unconfirmed_incarnations,
+                         to_underlying(incarnation)) > 0) {
+    return false;
+  }
+  // The maintenance of global indexes begins only after the whole confirmation.
+  const Collection* collection = context_.catalog.find_collection(incarnation);
+  return collection != nullptr && collection->schema->global_indexes.empty() &&
+         !messages::is_entry_collection(collection->schema->name);
+}
+
+bool CatalogConfirmation::is_pending(IncarnationId incarnation) const {
+  return awaits_confirmation(context_) && !is_collection_confirmed(incarnation);
+}
+
+Task<Status> CatalogConfirmation::wait_for_confirmation(IncarnationId incarnation) const {
   const MonotonicTime deadline =
       context_.runtime.get_deadline_after(context_.options.behind_timeout);
-  while (awaits_confirmation(context_)) {
+  while (is_pending(incarnation)) {
     const bool has_changed = co_await context_.catalog.wait_for_change(deadline);
-    if (has_changed) continue;
+    if (has_changed || !is_pending(incarnation)) continue;
     Error error =
         make_error(ErrorCode::shard_behind,
                    "{} may have lost log entries, and the config service has not confirmed "

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <optional>
 #include <string>
+#include <vector>
 
 #include "replication/replica_set_client.h"
 #include "shard/state/contexts.h"
@@ -16,10 +18,19 @@ class CatalogConfirmation {
   // The primary's task. It never returns.
   Task<> confirm_catalog();
 
-  // Waits up to behind_timeout for the confirmation. Fails with shard_behind.
-  Task<Status> wait_for_confirmation() const;
+  // True while requests for `incarnation` must wait. The default stands for every collection.
+  bool is_pending(IncarnationId incarnation = {}) const;
+  // Waits up to behind_timeout until that is false. Fails with shard_behind.
+  Task<Status> wait_for_confirmation(IncarnationId incarnation = {}) const;
 
  private:
+  // See messages.ConfirmShardReply.unconfirmed_incarnations.
+  struct PartialConfirmation {
+    std::uint64_t config_set_id = 0;
+    std::vector<std::uint64_t> unconfirmed_incarnations;
+  };
+
+  bool is_collection_confirmed(IncarnationId incarnation) const;
   Task<Status> request_confirmation();
   // Does nothing if the current term has logged a gap.
   Task<Status> log_history_gap(std::string_view cause);
@@ -28,6 +39,8 @@ class CatalogConfirmation {
   replication::ReplicaSetClient config_;
   // Why the last request did not confirm the catalog.
   std::string cause_;
+  // Of the current term.
+  std::optional<PartialConfirmation> partial_confirmation_;
   // The last term in which this process has committed a gap.
   replication::Term gap_term_{};
 };

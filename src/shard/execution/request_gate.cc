@@ -25,10 +25,13 @@ Status RequestGate::acquire_permit(Permit& permit) {
   return {};
 }
 
-bool RequestGate::must_wait_for_catalog() const {
-  return awaits_confirmation(context_) || context_.runtime.should_force_slow_path();
+bool RequestGate::must_wait_for_catalog(const messages::RequestHeader& header) const {
+  return confirmation_.is_pending(IncarnationId{header.incarnation()}) ||
+         context_.runtime.should_force_slow_path();
 }
 
-Task<Status> RequestGate::wait_for_catalog() const { return confirmation_.wait_for_confirmation(); }
+Task<Status> RequestGate::wait_for_catalog(const messages::RequestHeader& header) const {
+  return confirmation_.wait_for_confirmation(IncarnationId{header.incarnation()});
+}
 
 }  // namespace waybill::shard

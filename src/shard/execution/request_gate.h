@@ -26,18 +26,18 @@ class RequestGate {
   template <typename Request>
   Step<Status> admit_request(const Request& request, Permit& permit) {
     RETURN_IF_ERROR(acquire_permit(permit));
-    if (must_wait_for_catalog()) return admit_after_confirmation(request);
+    if (must_wait_for_catalog(request.header())) return admit_after_confirmation(request);
     return check_header(request);
   }
 
  private:
   Status acquire_permit(Permit& permit);
-  bool must_wait_for_catalog() const;
-  Task<Status> wait_for_catalog() const;
+  bool must_wait_for_catalog(const messages::RequestHeader& header) const;
+  Task<Status> wait_for_catalog(const messages::RequestHeader& header) const;
 
   template <typename Request>
   Task<Status> admit_after_confirmation(const Request& request) {
-    CO_RETURN_IF_ERROR(co_await wait_for_catalog());
+    CO_RETURN_IF_ERROR(co_await wait_for_catalog(request.header()));
     co_return co_await check_header(request);
   }
 
