@@ -9,3 +9,6 @@
 **Fix:** Each permitted request that has a field with an effect is rebuilt from its harmless fields.
 
 **Tests:** `tests/regressions/access/read_only_credential_retires_shard.py`.
+
+**Still open:** A request of that credential may carry any cluster time, and the highest one stops change streams (the script's argument `clock`). A backup must
+advance the time a little, so a fixed bound per request could be applied repeatedly. It needs a bound on the rate, for frames, held snapshots and `through_time`.

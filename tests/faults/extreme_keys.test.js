@@ -128,7 +128,12 @@ test("a pipeline's memory does not grow with the number of its stages", async ()
   await collection.insertOne({ text: 'x'.repeat(2 ** 21) });
   const runStages = (stage) =>
     collection.aggregate([{ $limit: 1 }, ...Array(300).fill(stage)]).toArray();
-  assert.equal((await runStages({ $group: { _id: '$$ROOT' } })).length, 1);
+  // The text is the key of every stage's group.
+  const groups = await runStages({ $group: { _id: { $ifNull: ['$text', '$_id'] } } });
+  assert.deepEqual(
+    groups.map((group) => group._id.length),
+    [2 ** 21],
+  );
   assert.equal((await runStages({ $match: { absent: null } })).length, 1);
   await assert.rejects(runStages({ $set: { a: 1 } }), { code: 96 });
   const status = readFileSync(`/proc/${(await cluster.getRouter(0)).pid}/status`, 'utf8');
