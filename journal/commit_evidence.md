@@ -56,7 +56,13 @@ The window is 2 s while the config service has a primary that reaches the shard.
 An inode number or a creation time would reveal a copied directory, but not a block-level snapshot, and a copy of a current disk is a documented procedure. We did not use them.
 `docs/guarantees.md` states this as an assumption.
 
-Four such cases are expected failures on real processes. Each has a control run in which nothing is lost, and in which the set must resume.
+Four such cases are expected failures on real processes. Each has a control run in which the set must resume.
+
+A second reader (a model) accepts the argument for old disks at the block level and for an erased batch, if the router's host has rebooted too. It does not hold for the scripts as they are, so these fixes remain to be tried:
+
+- The scripts only restart the router's process. A marker of the router in `marker_directory` would survive that.
+- With `memory`, a running router could refuse a primary whose log lacks its evidence, after the election and without a wait.
+- The controls of `old-disks` and `memory` lose an earlier acknowledged insert themselves, and would fail under a real fix.
 
 | Case in `tests/regressions/identity` | The control that no node can tell from it | What a fix would give up |
 |---|---|---|

@@ -15,6 +15,8 @@ A request trusted its router's time, although the router can share the paused ho
 
 - A *check* (`runtime/clock_checks.h`) asks the peers for their agreed time, and succeeds at the first that is within 2 s. Each TTL pass and each request that uses the time waits for one that began after it. Callers share a check, and at most one starts per millisecond.
 - The hybrid clock and the log's trimming use the wall time only within 7 s of the last agreement. A jump ends that interval at once.
+- A pipeline without a collection reaches no shard with its `$$NOW`, so its router first runs a round with the config members. The first fix missed that, and a tester of the fix (a model) showed it with `--documents`.
+  If the config members do not answer, the router still trusts a time that no message has contradicted.
 - A host that is outvoted starts its second round at once.
 
 | Option | Verdict |

@@ -25,12 +25,21 @@ ClusterObserver::ClusterObserver(Runtime& runtime, rpc::Client& client,
 }
 
 Task<Result<messages::ListShardsReply>> ClusterObserver::list_shards() {
-  const messages::ListShardsRequest request;
+  messages::ListShardsRequest request;
   // Long enough to get past two paused members.
   const MonotonicTime deadline = runtime_.get_deadline_after(3 * status_timeout);
   auto reply = co_await config_client_.call_any_member(messages::config_methods::list_shards,
                                                        request, deadline);
   if (!reply.ok()) co_return reply;
+  // An empty list is a critical problem, and a follower may only lag behind the first addShard.
+  if (reply->shards().empty()) {
+    request.set_is_linearizable(true);
+    request.set_skips_verification(true);
+    auto current = co_await config_client_.call_primary_idempotent(
+        messages::config_methods::list_shards, request,
+        runtime_.get_deadline_after(status_timeout));
+    if (current.ok()) reply = std::move(current);
+  }
   // The client must not expect that identifier, because the node's other parts use it too, and
   // recover-config replaces the config service.
   if (reply->shards().empty() && !known_shards_.shards().empty() &&

@@ -19,7 +19,7 @@ const encodeSmallInteger = (field, value) => [0x80 | ((field << 3) & 0x7f), fiel
 const encodeText = (field, text) => [(field << 3) | 2, text.length, ...Buffer.from(text)];
 
 /** Returns the first frame from a shard. A `newest` of 0 is the handshake of commit b21c06d. */
-async function sendHello(oldest, newest, clusterVersion = 1) {
+async function sendHello(oldest, newest, clusterVersion = 2) {
   const settings = await readFile(path.join(cluster.directory, 'cluster.toml'), 'utf8');
   const [, clusterId] = settings.match(/cluster_id = ['"](.*)['"]/);
   const body = Buffer.from([
@@ -42,13 +42,19 @@ async function sendHello(oldest, newest, clusterVersion = 1) {
 test('a later release is accepted with the newest common version', async () => {
   const { kind, body } = await sendHello(2, 100);
   assert.equal(kind, frameKinds.acceptance);
-  assert.deepEqual([...body], [1 << 3, 4, ...encodeSmallInteger(100, 1)]);
+  assert.deepEqual([...body], [1 << 3, 4, ...encodeSmallInteger(100, 2)]);
 });
 
 test('a release that lacks the cluster version is refused', async () => {
   const { kind, body } = await sendHello(3, 3, 0);
   assert.equal(kind, frameKinds.refusal);
-  assert.match(`${body}`, /tester runs release 0.2, but shard0-\d has cluster_version=0.3/);
+  assert.match(`${body}`, /tester runs release 0.2, but shard0-\d has cluster_version=0.4/);
+});
+
+test('a release with an earlier cluster version is refused', async () => {
+  const { kind, body } = await sendHello(3, 4, 1);
+  assert.equal(kind, frameKinds.refusal);
+  assert.match(`${body}`, /tester runs release 0.3, but shard0-\d has cluster_version=0.4/);
 });
 
 for (const [oldest, newest, range] of [

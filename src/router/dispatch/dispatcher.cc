@@ -73,15 +73,15 @@ Task<Status> verify_command_time(Context& context, MonotonicTime deadline) {
 Task<Status> confirm_command_time(Context& context) {
   Runtime& runtime = context.services.runtime;
   const AgreedClock& clock = runtime.get_agreed_clock();
-  if (!clock.is_confirmed() ||
-      clock.is_overtaken(runtime.get_hybrid_clock().get_time(), runtime.get_monotonic_time())) {
-    const bool is_verified = co_await verify_agreed_clock(runtime, context.get_deadline());
-    if (!is_verified) {
-      co_return make_error(ErrorCode::clock_unconfirmed,
-                           "no second clock confirms the router's time for $$NOW");
-    }
+  // After a pause of this host, a request can precede every sign of it.
+  CO_RETURN_IF_ERROR(co_await verify_command_time(context, context.get_deadline()));
+  if (context.is_clock_verified ||
+      (clock.is_confirmed() &&
+       !clock.is_overtaken(runtime.get_hybrid_clock().get_time(), runtime.get_monotonic_time()))) {
+    co_return check_pinned_time(context);
   }
-  co_return check_pinned_time(context);
+  co_return make_error(ErrorCode::clock_unconfirmed,
+                       "no second clock confirms the router's time for $$NOW");
 }
 
 Dispatcher::Dispatcher(Context& context, std::string_view collection_name)
