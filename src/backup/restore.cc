@@ -9,6 +9,7 @@
 #include "backup/shard_losses.h"
 #include "base/bytes.h"
 #include "base/cluster_version.h"
+#include "document/json.h"
 #include "document/validation.h"
 #include "messages/collection_metadata.h"
 #include "messages/config_methods.h"
@@ -99,6 +100,7 @@ class CollectionRestore {
                          const std::function<Task<Status>()>& save, Progress& progress) {
     const bool is_resumed = record.incarnation() != 0;
     record.clear_notices();
+    record.clear_lacks_index();
     CO_RETURN_IF_ERROR(update_collation_versions(metadata_));
     progress.step = "creating " + metadata_.name();
     if (!is_resumed) {
@@ -129,7 +131,7 @@ class CollectionRestore {
     CO_RETURN_IF_ERROR(apply_expiry_policy(guard.get_expired_count(), record));
 
     progress.step = "indexing " + metadata_.name();
-    CO_RETURN_IF_ERROR(co_await create_indexes(is_resumed));
+    CO_RETURN_IF_ERROR(co_await create_indexes(is_resumed, record));
     CO_RETURN_IF_ERROR(co_await set_options());
     CO_RETURN_IF_ERROR(co_await set_zone_ranges(record));
     if (metadata_.is_sharded() && !backup_.is_balancing_disabled())
@@ -284,14 +286,31 @@ class CollectionRestore {
     co_return co_await run_command(cluster_, methods::modify_collection, request);
   }
 
-  Task<Status> create_indexes(bool is_resumed) {
+  Task<Status> create_indexes(bool is_resumed, RestoreRecord::Collection& record) {
     if (metadata_.indexes().empty()) co_return Status();
     CO_RETURN_IF_ERROR(co_await drop_unlisted_indexes(is_resumed));
     messages::CreateIndexesRequest request;
     *request.mutable_collection() = loader_.make_reference();
     *request.mutable_indexes() = metadata_.indexes();
     request.set_is_restore(true);
-    co_return co_await run_command(cluster_, methods::create_indexes, request, index_build_timeout);
+    while (!request.indexes().empty()) {
+      Status status =
+          co_await run_command(cluster_, methods::create_indexes, request, index_build_timeout);
+      if (status.ok()) break;
+      // Release 0.3.0 could store documents that a global index cannot hold.
+      const auto violated = std::ranges::find_if(request.indexes(), [&](const auto& index) {
+        return index.backfill_number() > 0 &&
+               status.error().message.ends_with(", in the build of index " + index.name());
+      });
+      if (violated == request.indexes().end()) co_return status;
+      record.set_lacks_index(true);
+      record.add_notices(fmt::format(
+          "{} is restored without a global index: {}. Correct the documents, and create {}",
+          metadata_.name(), status.error().message,
+          document::to_json(document::DocumentView(violated->specification()))));
+      request.mutable_indexes()->erase(violated);
+    }
+    co_return Status();
   }
 
   ClusterAccess cluster_;
@@ -452,10 +471,20 @@ Task<Status> restore_backup(ClusterAccess cluster, const Manifest& manifest,
   CO_RETURN_IF_ERROR(co_await task);
   for (const messages::UserRecord& user : manifest.users())
     CO_RETURN_IF_ERROR(co_await restore_user(cluster, user));
-  if (path.empty()) co_return Status();
-  co_return co_await run_in_background(
-      runtime, ThreadPool::bulk,
-      [&file_system = runtime.get_file_system(), path] { return file_system.remove_path(path); });
+  if (!path.empty()) {
+    auto remove_file = [&file_system = runtime.get_file_system(), path] {
+      return file_system.remove_path(path);
+    };
+    CO_RETURN_IF_ERROR(
+        co_await run_in_background(runtime, ThreadPool::bulk, std::move(remove_file)));
+  }
+  for (const auto& [incarnation, collection] : record.collections()) {
+    if (!collection.lacks_index()) continue;
+    co_return make_error(ErrorCode::operation_failed,
+                         "every document is restored, but {} lacks a global index",
+                         collection.name());
+  }
+  co_return Status();
 }
 
 }  // namespace waybill::backup

@@ -29,7 +29,8 @@ def case():
             command = ["restore", *cluster.target_arguments, "--input", backup_directory]
             result = run_waybill(*command, check=False)
             names = sorted(cluster.connect().ravelo.list_collection_names())
-            if names == ["parcels", "shipments"]:
+            is_reported = result.returncode != 0 and "without a global index" in result.stdout
+            if names == ["parcels", "shipments"] and is_reported != IS_CONTROL:
                 return None
             return f"collections={names}: {result.stderr.strip()[-400:]}"
 
