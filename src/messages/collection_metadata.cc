@@ -36,7 +36,7 @@ Result<std::vector<query::IndexSpecification>> parse_indexes(
   RETURN_IF_ERROR(document::Collation::parse(collation));
   std::vector<query::IndexSpecification> indexes{query::make_id_index(collation)};
   for (const routing::IndexDefinition& definition : metadata.indexes()) {
-    ASSIGN_OR_RETURN(auto index, query::IndexSpecification::parse(
+    ASSIGN_OR_RETURN(auto index, query::IndexSpecification::load(
                                      document::DocumentView(definition.specification())));
     indexes.push_back(std::move(index));
   }

@@ -98,7 +98,7 @@ bool is_valid_partial_filter(const MatchNode& node) {
          (node.kind == MatchKind::in && node.operands->regexes.empty());
 }
 
-Status parse_partial_filter(ValueView value, IndexSpecification& index) {
+Status check_partial_filter(ValueView value) {
   if (!value.is_document()) {
     return make_error(ErrorCode::type_mismatch, "partialFilterExpression must be an object");
   }
@@ -107,7 +107,6 @@ Status parse_partial_filter(ValueView value, IndexSpecification& index) {
     return refuse_index("Expression not supported in partial index: {}",
                         document::format_value(value));
   }
-  index.partial_filter = value.payload();
   return {};
 }
 
@@ -149,7 +148,7 @@ Result<bool> parse_option(const Field& option, IndexSpecification& index,
       normalized.append_boolean(name, value.is_truthy());
     }
   } else if (name == "partialFilterExpression") {
-    RETURN_IF_ERROR(parse_partial_filter(value, index));
+    index.partial_filter = value.payload();
     normalized.append_field(option);
   } else if (name == "expireAfterSeconds") {
     if (!value.is_number() || document::is_nan(value) || value.to_int64() < 0 ||
@@ -281,9 +280,12 @@ bool has_equal_filter(const IndexSpecification& left, const IndexSpecification& 
 }
 
 bool has_equivalent_filter(const IndexSpecification& left, const IndexSpecification& right) {
-  const auto encode_filter = [](const IndexSpecification& index) {
-    return encode_canonical_filter(
-        parse_filter_for_planning(DocumentView(index.partial_filter)).value());
+  const auto encode_filter = [](const IndexSpecification& index) -> const std::string& {
+    if (index.canonical_filter.empty()) {
+      index.canonical_filter = encode_canonical_filter(
+          parse_filter_for_planning(DocumentView(index.partial_filter)).value());
+    }
+    return index.canonical_filter;
   };
   return has_equal_filter(left, right) || encode_filter(left) == encode_filter(right);
 }
@@ -301,10 +303,8 @@ IndexSpecification make_plain_index(DocumentView key, std::string_view name) {
   return IndexSpecification::parse(DocumentView(specification)).value();
 }
 
-}  // namespace
-
-Result<IndexSpecification> IndexSpecification::parse(DocumentView specification,
-                                                     bool ignores_unknown_options) {
+Result<IndexSpecification> parse_specification(DocumentView specification,
+                                               bool ignores_unknown_options, bool is_stored) {
   RETURN_IF_ERROR(check_required_field(specification, "key", BsonType::document));
   RETURN_IF_ERROR(check_required_field(specification, "name", BsonType::string));
   IndexSpecification index;
@@ -334,6 +334,8 @@ Result<IndexSpecification> IndexSpecification::parse(DocumentView specification,
   for (const Field& option : specification) {
     if (option.name == "key" || option.name == "name" || option.name == "v" || option.name == "ns")
       continue;
+    if (option.name == "partialFilterExpression" && !is_stored)
+      RETURN_IF_ERROR(check_partial_filter(option.value));
     ASSIGN_OR_RETURN(const bool is_known, parse_option(option, index, normalized));
     if (!is_known && !ignores_unknown_options) {
       return make_error(ErrorCode::invalid_index_specification_option,
@@ -346,6 +348,17 @@ Result<IndexSpecification> IndexSpecification::parse(DocumentView specification,
   if (index.text) index.text->append_options(normalized);
   index.document = normalized.finish();
   return index;
+}
+
+}  // namespace
+
+Result<IndexSpecification> IndexSpecification::parse(DocumentView specification,
+                                                     bool ignores_unknown_options) {
+  return parse_specification(specification, ignores_unknown_options, /*is_stored=*/false);
+}
+
+Result<IndexSpecification> IndexSpecification::load(DocumentView document) {
+  return parse_specification(document, /*ignores_unknown_options=*/false, /*is_stored=*/true);
 }
 
 std::string IndexSpecification::replace_option(std::string_view option, ValueView value) const {

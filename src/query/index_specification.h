@@ -48,6 +48,8 @@ struct IndexSpecification {
   // Refuses wildcard keys and unknown options by name.
   static Result<IndexSpecification> parse(DocumentView specification,
                                           bool ignores_unknown_options = false);
+  // For a `document` of the catalog. It does not validate the partial filter again.
+  static Result<IndexSpecification> load(DocumentView document);
 
   // The normalized specification, as listIndexes returns it. Parsing it gives the same object.
   std::string document;
@@ -60,6 +62,8 @@ struct IndexSpecification {
   bool is_global = false;
   // Zero bytes unless the index is partial.
   std::string partial_filter;
+  // Empty until check_new_index, which only one thread may call, has compared the partial filter.
+  mutable std::string canonical_filter;
   std::optional<std::int64_t> expire_after_seconds;
   // Of the points in a 2d index.
   double min_coordinate = -180;

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 
+#include "query/regex_cost.h"
 #include "query/work_budget.h"
 
 namespace waybill::query {
@@ -75,6 +76,21 @@ int charge_step(pcre2_callout_block* block, void* /*argument*/) {
   return budget.remaining_steps < 0 ? PCRE2_ERROR_MATCHLIMIT : 0;
 }
 
+// PCRE2 cannot interrupt a compilation, so its estimated cost is charged first.
+Status charge_compilation(std::string_view pattern, std::string_view options) {
+  constexpr std::int64_t steps_per_match_step = 3;
+  const WorkBudget work_budget;
+  const std::int64_t step_count = estimate_regex_compilation_steps(pattern, options);
+  std::int64_t& remaining_steps = WorkBudget::get_remaining().regex_compilation_steps;
+  remaining_steps -= step_count;
+  if (WorkBudget::charge_attempt(step_count / steps_per_match_step) && remaining_steps > 0)
+    return {};
+  return make_error(ErrorCode::operation_failed,
+                    "compiling the regular expressions exceeds the limit of {} steps; each code "
+                    "point of a case-insensitive range takes one",
+                    WorkBudget::max_regex_compilation_steps);
+}
+
 }  // namespace
 
 struct Regex::Program {
@@ -94,6 +110,7 @@ Result<Regex> Regex::compile(std::string_view pattern, std::string_view options,
                       max_regex_pattern_bytes);
   }
   ASSIGN_OR_RETURN(const std::uint32_t flags, parse_options(options));
+  RETURN_IF_ERROR(charge_compilation(pattern, options));
   auto program = std::make_shared<Program>();
   program->pattern = pattern;
   program->options = options;

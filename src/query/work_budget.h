@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <string_view>
+#include <utility>
 
 #include "base/result.h"
 #include "document/bson.h"
@@ -29,6 +30,9 @@ class WorkBudget {
   // Of the compiled regular expressions that the filters of one compilation retain.
   static constexpr std::int64_t max_regex_bytes = 64 << 20;
 
+  // Of all compilations of regular expressions, which take about a second to reach it.
+  static constexpr std::int64_t max_regex_compilation_steps = 250'000'000;
+
   static constexpr std::chrono::milliseconds max_duration{150};
 
   struct Steps {
@@ -36,6 +40,29 @@ class WorkBudget {
     std::int64_t regex_steps = max_regex_steps;
     std::int64_t match_steps = max_match_steps;
     std::int64_t regex_bytes = max_regex_bytes;
+    std::int64_t regex_compilation_steps = max_regex_compilation_steps;
+  };
+
+  // While it lives, the thread's work has a budget of its own, without a limit on the compilation
+  // of regular expressions. For stored definitions, which were checked when they were accepted.
+  class Exemption {
+   public:
+    Exemption()
+        : outer_steps_(std::exchange(remaining_, {.regex_compilation_steps = INT64_MAX})),
+          was_attempt_(std::exchange(is_attempt_, false)) {
+      ++depth_;
+    }
+    Exemption(const Exemption&) = delete;
+    Exemption& operator=(const Exemption&) = delete;
+    ~Exemption() {
+      --depth_;
+      remaining_ = outer_steps_;
+      is_attempt_ = was_attempt_;
+    }
+
+   private:
+    Steps outer_steps_;
+    bool was_attempt_;
   };
 
   WorkBudget() {
@@ -59,7 +86,8 @@ class WorkBudget {
   static Steps& get_remaining() { return remaining_; }
   static bool is_exhausted() {
     return remaining_.expression_steps <= 0 || remaining_.regex_steps <= 0 ||
-           remaining_.match_steps <= 0 || remaining_.regex_bytes <= 0;
+           remaining_.match_steps <= 0 || remaining_.regex_bytes <= 0 ||
+           remaining_.regex_compilation_steps <= 0;
   }
   // For work that has no limit, but may not run on the loop thread. Returns false if an attempt's
   // budget is exhausted; the caller may then skip the work, since its result is discarded.
@@ -102,7 +130,7 @@ class WorkBudget {
 
   static inline constinit thread_local std::size_t depth_ = 0;
   static inline constinit thread_local bool is_attempt_ = false;
-  static inline constinit thread_local Steps remaining_{0, 0, 0, 0};
+  static inline constinit thread_local Steps remaining_{0, 0, 0, 0, 0};
 };
 
 }  // namespace waybill::query

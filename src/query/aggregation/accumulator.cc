@@ -1,6 +1,7 @@
 #include "query/aggregation/accumulator.h"
 
 #include <cmath>
+#include <map>
 #include <set>
 
 #include "document/builder.h"
@@ -102,16 +103,40 @@ class CollectingAccumulator final : public Accumulator {
 class MergeObjectsAccumulator final : public Accumulator {
  public:
   Status add_value(ValueView value) override {
-    ASSIGN_OR_RETURN(merged_, merge_documents(std::array{merged_.view(), value}));
-    return {};
+    if (!value.is_document()) {
+      RETURN_IF_ERROR(merge_documents(std::array{value}));
+      return {};
+    }
+    for (const Field& field : value.as_document()) {
+      auto found = fields_.find(field.name);
+      if (found == fields_.end()) {
+        found = fields_.emplace(field.name, Value()).first;
+        ordered_fields_.push_back(&*found);
+        payload_bytes_ += field.name.size();
+      }
+      payload_bytes_ += field.value.payload().size() - found->second.view().payload().size();
+      found->second = Value(field.value);
+    }
+    return check_value_size(payload_bytes_);
   }
-  Value get_result() const override { return merged_; }
+  Value get_result() const override {
+    document::Builder result;
+    for (const auto* field : ordered_fields_) result.append_value(field->first, field->second);
+    return Value::make_document(result.finish());
+  }
   std::size_t get_memory_bytes() const override {
-    return sizeof(*this) + merged_.view().payload().size();
+    // Of a node of the map, and a pointer to it.
+    constexpr std::size_t field_overhead_bytes = sizeof(Fields::value_type) + 5 * sizeof(void*);
+    return sizeof(*this) + payload_bytes_ + fields_.size() * field_overhead_bytes;
   }
 
  private:
-  Value merged_{DocumentView().as_value()};
+  using Fields = std::map<std::string, Value, std::less<>>;
+
+  Fields fields_;
+  // In the order in which their names first appeared.
+  std::vector<const Fields::value_type*> ordered_fields_;
+  std::size_t payload_bytes_ = 0;
 };
 
 // Welford's algorithm, in Chan's form that also combines two partial results.

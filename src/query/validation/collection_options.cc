@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
+#include <mutex>
 
 #include "document/builder.h"
 #include "document/compare.h"
@@ -122,6 +124,46 @@ class FilterValidator final : public Validator {
   bool refuses_writes_;
 };
 
+class StoredValidator final : public Validator {
+ public:
+  StoredValidator(DocumentView options, Collation collation)
+      : validator_(options), collation_(collation) {}
+
+  bool refuses_writes() const override {
+    return !is_compiled_ || !status_.ok() || validator_.refuses_writes();
+  }
+
+  Status check_write(const std::string* old_document, DocumentView new_document) const override {
+    if (!is_compiled_) {
+      // An attempt must not wait for another thread's compilation either.
+      if (!WorkBudget::charge_attempt(WorkBudget::max_match_steps))
+        return make_error(ErrorCode::operation_failed, "the validator has not been compiled");
+      std::call_once(compilation_flag_, [this] { compile_conditions(); });
+    }
+    RETURN_IF_ERROR(Status(status_));
+    return validator_.check_write(old_document, new_document);
+  }
+
+ private:
+  void compile_conditions() const {
+    const WorkBudget::Exemption exemption;
+    status_ = validator_.parse_conditions(collation_);
+    is_compiled_ = true;
+  }
+
+  // Both are constant once is_compiled_ is set.
+  mutable FilterValidator validator_;
+  mutable Status status_;
+  const Collation collation_;
+  mutable std::once_flag compilation_flag_;
+  mutable std::atomic<bool> is_compiled_ = false;
+};
+
+bool has_filter(DocumentView options) {
+  const ValueView filter = options.get("validator");
+  return filter.is_document() && !filter.as_document().empty();
+}
+
 }  // namespace
 
 std::string apply_options_change(DocumentView options, DocumentView change) {
@@ -148,13 +190,13 @@ bool are_options_equivalent(DocumentView left, DocumentView right) {
 
 Result<std::shared_ptr<const Validator>> Validator::compile(DocumentView options,
                                                             Collation collation) {
-  const ValueView filter = options.get("validator");
-  if (!filter.is_document() || filter.as_document().empty()) return nullptr;
+  if (!has_filter(options)) return nullptr;
   if (options.bytes().size() > max_collection_options_bytes) {
     return make_error(ErrorCode::invalid_options, "a validator of {} bytes exceeds the limit of {}",
                       options.bytes().size(), max_collection_options_bytes);
   }
-  if (const std::string_view term = find_unrepeatable_term(filter); !term.empty()) {
+  if (const std::string_view term = find_unrepeatable_term(options.get("validator"));
+      !term.empty()) {
     return make_error(ErrorCode::query_feature_not_allowed, "{} is not supported in a validator",
                       term);
   }
@@ -162,6 +204,11 @@ Result<std::shared_ptr<const Validator>> Validator::compile(DocumentView options
   RETURN_IF_ERROR(validator->parse_conditions(collation));
   if (get_level(options) == "off") return nullptr;
   return std::shared_ptr<const Validator>(std::move(validator));
+}
+
+std::shared_ptr<const Validator> Validator::load(DocumentView options, Collation collation) {
+  if (!has_filter(options) || get_level(options) == "off") return nullptr;
+  return std::make_shared<StoredValidator>(options, collation);
 }
 
 }  // namespace waybill::query

@@ -31,6 +31,10 @@ class Validator {
   // Fails if `options` are invalid. Returns null if they accept every document.
   static Result<std::shared_ptr<const Validator>> compile(DocumentView options,
                                                           Collation collation = {});
+  // For options that `compile` has accepted, perhaps in another release or on another host. The
+  // first check_write outside an attempt (see WorkBudget) compiles them. If that fails, for example
+  // because this host lacks a time zone, every check_write fails.
+  static std::shared_ptr<const Validator> load(DocumentView options, Collation collation);
   virtual ~Validator() = default;
 
   // False if a failure of check_write is only to be logged.

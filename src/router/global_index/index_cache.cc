@@ -27,7 +27,7 @@ void GlobalIndexCache::install_metadata(const routing::CollectionMetadata& metad
   for (const routing::IndexDefinition& definition : metadata.indexes()) {
     if (definition.backfill_number() == 0) continue;
     auto specification =
-        query::IndexSpecification::parse(document::DocumentView(definition.specification()));
+        query::IndexSpecification::load(document::DocumentView(definition.specification()));
     if (!specification.ok()) continue;
     indexes->push_back({definition.id(), *std::move(specification),
                         messages::make_entry_collection_name({incarnation, definition.id()})});

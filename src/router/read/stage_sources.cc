@@ -1,6 +1,7 @@
 #include "router/read/stage_sources.h"
 
 #include <algorithm>
+#include <list>
 
 #include "query/aggregation/stage.h"
 #include "query/aggregation/stage_check.h"
@@ -19,29 +20,44 @@ namespace {
 constexpr std::size_t max_nested_stage_count = 21'000;
 constexpr ErrorCode nesting_too_deep{232};
 
-// Returns the documents of its input, and then those of a subquery.
+// Returns the documents of its input, and then those of each subquery. Consecutive $unionWith
+// stages share one, so that no call passes through all of them.
 class UnionSource final : public DocumentSource {
  public:
-  UnionSource(SourcePointer input, SourcePointer subquery)
-      : input_(std::move(input)), subquery_(std::move(subquery)) {}
+  explicit UnionSource(SourcePointer input) : current_(std::move(input)) {}
+
+  void add_subquery(SourcePointer subquery) {
+    if (subquery->is_exhausted()) return;
+    const std::size_t byte_count = subquery->get_buffered_bytes();
+    waiting_bytes_ += byte_count;
+    waiting_.emplace_back(std::move(subquery), byte_count);
+  }
 
   Task<Status> fetch_documents(Context& context, std::size_t requested_count,
                                std::vector<std::string>& output) override {
-    return (input_->is_exhausted() ? subquery_ : input_)
-        ->fetch_documents(context, requested_count, output);
+    if (current_->is_exhausted()) {
+      current_ = std::move(waiting_.front().first);
+      waiting_bytes_ -= waiting_.front().second;
+      waiting_.pop_front();
+      if (allows_packing_) current_->allow_packing();
+    }
+    return current_->fetch_documents(context, requested_count, output);
   }
   void allow_packing() override {
-    input_->allow_packing();
-    subquery_->allow_packing();
+    allows_packing_ = true;
+    current_->allow_packing();
   }
-  bool is_exhausted() const override { return input_->is_exhausted() && subquery_->is_exhausted(); }
+  bool is_exhausted() const override { return waiting_.empty() && current_->is_exhausted(); }
   std::size_t get_buffered_bytes() const override {
-    return input_->get_buffered_bytes() + subquery_->get_buffered_bytes();
+    return current_->get_buffered_bytes() + waiting_bytes_;
   }
 
  private:
-  SourcePointer input_;
-  SourcePointer subquery_;
+  SourcePointer current_;
+  // Each subquery that has not been fetched from, and its buffered bytes.
+  std::list<std::pair<SourcePointer, std::size_t>> waiting_;
+  std::size_t waiting_bytes_ = 0;
+  bool allows_packing_ = false;
 };
 
 Task<Result<SourcePointer>> open_pipeline(Context& context, const QueryScope& scope,
@@ -85,7 +101,10 @@ Task<Result<SourcePointer>> open_union(Context& context, const QueryScope& scope
                          context, scope.environment, nested.stages.bytes(), query::split_pipeline));
   CO_ASSIGN_OR_RETURN(SourcePointer source,
                       co_await open_subquery(context, scope, collection_name, std::move(subquery)));
-  co_return std::make_unique<UnionSource>(std::move(input), std::move(source));
+  if (dynamic_cast<UnionSource*>(input.get()) == nullptr)
+    input = std::make_unique<UnionSource>(std::move(input));
+  static_cast<UnionSource&>(*input).add_subquery(std::move(source));
+  co_return input;
 }
 
 // Opens the first source of `stages`, and removes its stages.

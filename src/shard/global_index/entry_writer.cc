@@ -18,7 +18,7 @@ constexpr HybridTime lowest_priority{UINT64_MAX};
 constexpr std::size_t max_suspect_count = 200'000;
 constexpr int max_failure_count = 20;
 constexpr std::size_t removal_batch_size = 1024;
-// Of the additions of claim_inserts.
+// Of the additions that share their round trips.
 constexpr std::size_t max_batched_count = 4096;
 
 bool is_pending(const Addition& addition) { return addition.state == Addition::State::pending; }
@@ -78,6 +78,25 @@ EntryWriter::Claim::~Claim() {
     writer_.add_suspect(*schema_, *addition.index, addition.document_key, addition.index_key,
                         version_);
   }
+}
+
+bool EntryWriter::Claim::has_added(const GlobalKeyChange& change) const {
+  const auto get_key = [](const auto& item) {
+    return std::pair(item.index, std::string_view(item.index_key));
+  };
+  const auto found = std::ranges::lower_bound(additions_, get_key(change), {}, get_key);
+  return found != additions_.end() && get_key(*found) == get_key(change) &&
+         found->state == Addition::State::added;
+}
+
+bool EntryWriter::Claim::has_entry(std::uint64_t index_id, const std::string& entry_key) {
+  const auto [keys, is_new] = entry_keys_.try_emplace(index_id);
+  for (const Addition& addition : is_new ? std::span(additions_) : std::span<Addition>()) {
+    if (addition.index->get_id() == index_id)
+      keys->second.insert(
+          addition.index->make_entry_key(addition.index_key, addition.document_key));
+  }
+  return keys->second.contains(entry_key);
 }
 
 Task<Result<bool>> EntryWriter::attempt_additions(const Schema& schema,
@@ -179,28 +198,40 @@ Task<Status> EntryWriter::add_holders(SchemaPointer schema, std::span<Addition> 
   co_return Status();
 }
 
-EntryWriter::Claim* EntryWriter::find_claim(const Collection& collection,
-                                            std::string_view document_key,
-                                            const GlobalKeyChange& change) const {
-  const auto has_key = [&](const Addition& addition) {
-    return addition.state == Addition::State::added && addition.index == change.index &&
-           addition.index_key == change.index_key;
-  };
+Task<Status> EntryWriter::add_holders_in_batches(SchemaPointer schema,
+                                                 std::span<Addition> additions,
+                                                 AdditionOptions options,
+                                                 MonotonicTime first_deadline) {
+  for (MonotonicTime deadline = first_deadline; !additions.empty();
+       deadline = get_claim_deadline(context_.runtime)) {
+    const std::span<Addition> batch =
+        additions.first(std::min(additions.size(), max_batched_count));
+    CO_RETURN_IF_ERROR(co_await add_holders(schema, batch, options, deadline));
+    if (find_duplicate(batch) != nullptr) break;
+    additions = additions.subspan(batch.size());
+  }
+  co_return Status();
+}
+
+std::vector<EntryWriter::Claim*> EntryWriter::list_claims(const Collection& collection,
+                                                          std::string_view document_key) const {
+  std::vector<Claim*> claims;
   const auto [first, end] = claims_.equal_range(collection.schema->make_document_key(document_key));
   for (const auto& [storage_key, claim] : std::ranges::subrange(first, end)) {
     if (!claim->is_revoked_ && claim->term_ == context_.replica.get_last_position().term &&
-        claim->shard_version_ == collection.record.shard_version() &&
-        std::ranges::any_of(claim->additions_, has_key)) {
-      return claim;
+        claim->shard_version_ == collection.record.shard_version()) {
+      claims.push_back(claim);
     }
   }
-  return nullptr;
+  return claims;
 }
 
 bool EntryWriter::is_claimed(const Collection& collection, std::string_view document_key,
                              std::span<const GlobalKeyChange> changes) const {
+  const std::vector<Claim*> claims = list_claims(collection, document_key);
   return std::ranges::all_of(changes, [&](const GlobalKeyChange& change) {
-    return !change.is_addition || find_claim(collection, document_key, change) != nullptr;
+    const auto has_added = [&](const Claim* claim) { return claim->has_added(change); };
+    return !change.is_addition || std::ranges::any_of(claims, has_added);
   });
 }
 
@@ -210,7 +241,8 @@ Task<Status> EntryWriter::complete_claim(Claim& claim, storage::Value document) 
   Backoff backoff(1ms, 50ms);
   while (true) {
     AdditionOptions options{.version = claim.version_, .priority_time = claim.priority_time_};
-    CO_RETURN_IF_ERROR(co_await add_holders(claim.schema_, claim.additions_, options, deadline));
+    CO_RETURN_IF_ERROR(
+        co_await add_holders_in_batches(claim.schema_, claim.additions_, options, deadline));
     if (const Addition* duplicate = find_duplicate(claim.additions_))
       co_return describe_duplicate(*claim.schema_, *duplicate, document);
     if (claim.is_revoked_ || std::ranges::none_of(claim.additions_, is_pending)) co_return Status();
@@ -250,8 +282,8 @@ Task<std::unique_ptr<std::deque<EntryWriter::Claim>>> EntryWriter::claim_inserts
   if (additions.empty()) co_return owned_claims;
   AdditionOptions options{.version = claims.back().version_, .checks_holders = false};
   // Each statement reports its own error.
-  std::ignore = co_await add_holders(claims.front().schema_, additions, options,
-                                     get_claim_deadline(context_.runtime));
+  std::ignore = co_await add_holders_in_batches(claims.front().schema_, additions, options,
+                                                get_claim_deadline(context_.runtime));
   auto sent = additions.begin();
   for (Claim& claim : claims) {
     claim.version_ = claims.back().version_;
@@ -267,8 +299,8 @@ Task<Status> EntryWriter::add_transaction_holders(
   if (additions.empty()) co_return Status();
   const HybridTime version = context_.runtime.generate_hybrid_time();
   AdditionOptions options{.version = version, .transaction = &request};
-  Status status =
-      co_await add_holders(schema, additions, options, get_claim_deadline(context_.runtime));
+  Status status = co_await add_holders_in_batches(schema, additions, options,
+                                                  get_claim_deadline(context_.runtime));
   // Their checks are pending until the transaction has ended.
   for (const Addition& addition : additions)
     add_suspect(*schema, *addition.index, document_key, addition.index_key, version);
@@ -284,24 +316,23 @@ Task<Status> EntryWriter::add_transaction_holders(
 void EntryWriter::record_write(const SchemaPointer& schema, std::string_view document_key,
                                std::span<const GlobalKeyChange> changes) {
   const Collection& collection = *context_.catalog.find_latest_collection(schema->incarnation);
+  const std::vector<Claim*> claims = list_claims(collection, document_key);
   for (const GlobalKeyChange& change : changes) {
+    const auto has_added = [&](const Claim* claim) { return claim->has_added(change); };
     if (!change.is_addition) {
       add_suspect(*schema, *change.index, document_key, change.index_key, {});
-    } else if (Claim* const claim = find_claim(collection, document_key, change)) {
-      claim->is_used_ = true;
+    } else if (const auto claim = std::ranges::find_if(claims, has_added); claim != claims.end()) {
+      (*claim)->is_used_ = true;
     }
   }
 }
 
-bool EntryWriter::revoke_claims(const std::string& storage_key, std::string_view entry_key,
-                                HybridTime priority_time) {
-  const auto has_entry = [&](const Addition& addition) {
-    return addition.index->make_entry_key(addition.index_key, addition.document_key) == entry_key;
-  };
+bool EntryWriter::revoke_claims(const std::string& storage_key, std::uint64_t index_id,
+                                const std::string& entry_key, HybridTime priority_time) {
   bool is_unclaimed = true;
   const auto [first, end] = claims_.equal_range(storage_key);
   for (const auto& [key, claim] : std::ranges::subrange(first, end)) {
-    if (claim->is_revoked_ || std::ranges::none_of(claim->additions_, has_entry)) continue;
+    if (claim->is_revoked_ || !claim->has_entry(index_id, entry_key)) continue;
     // A used claim can outlive its document, in a request with further statements.
     claim->is_revoked_ = claim->is_used_ || claim->priority_time_ >= priority_time;
     if (claim->is_revoked_) WAYBILL_PROBE(context_.runtime, "global_index_claim_revoked");

@@ -3,6 +3,8 @@
 
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <deque>
 #include <map>
 #include <memory>
@@ -54,6 +56,9 @@ class EntryWriter {
    private:
     friend class EntryWriter;
 
+    bool has_added(const GlobalKeyChange& change) const;
+    bool has_entry(std::uint64_t index_id, const std::string& entry_key);
+
     EntryWriter& writer_;
     SchemaPointer schema_;
     std::multimap<std::string, Claim*>::iterator registration_;
@@ -62,7 +67,10 @@ class EntryWriter {
     std::uint64_t shard_version_;
     HybridTime priority_time_;
     HybridTime version_;
+    // In the order of the schema's indexes, and then of their keys.
     std::vector<Addition> additions_;
+    // Of additions_, for each index that has_entry has been asked about.
+    std::map<std::uint64_t, absl::flat_hash_set<std::string>> entry_keys_;
     bool is_revoked_ = false;
     bool is_used_ = false;
   };
@@ -97,8 +105,8 @@ class EntryWriter {
 
   // For a check of a holder: revokes the claims of the entry whose priority_time is not earlier.
   // Returns false if another remains.
-  bool revoke_claims(const std::string& storage_key, std::string_view entry_key,
-                     HybridTime priority_time);
+  bool revoke_claims(const std::string& storage_key, std::uint64_t index_id,
+                     const std::string& entry_key, HybridTime priority_time);
 
   // Removes the holders of `request` that are released. Returns the results of their checks.
   Task<Result<messages::CheckHoldersReply>> remove_released_holders(
@@ -118,8 +126,12 @@ class EntryWriter {
   // Returns true if a check has made another attempt worthwhile.
   Task<Result<bool>> attempt_additions(const Schema& schema, std::vector<Addition*> additions,
                                        const AdditionOptions& options, MonotonicTime deadline);
-  Claim* find_claim(const Collection& collection, std::string_view document_key,
-                    const GlobalKeyChange& change) const;
+  // As add_holders, but in batches, each with its own timeout. It ends at the first duplicate.
+  Task<Status> add_holders_in_batches(SchemaPointer schema, std::span<Addition> additions,
+                                      AdditionOptions options, MonotonicTime first_deadline);
+  // Returns those that a write of the document may use.
+  std::vector<Claim*> list_claims(const Collection& collection,
+                                  std::string_view document_key) const;
   void add_suspect(const Schema& schema, const GlobalIndex& index, std::string_view document_key,
                    std::string_view index_key, HybridTime version);
   Task<> remove_suspects(std::vector<Suspect> suspects);

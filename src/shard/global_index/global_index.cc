@@ -5,7 +5,6 @@
 #include "document/key_encoding.h"
 #include "document/path.h"
 #include "messages/global_index.h"
-#include "query/match/match_node.h"
 #include "query/path_values.h"
 
 namespace waybill::shard {
@@ -13,9 +12,15 @@ namespace {
 
 using document::DocumentView;
 
-void add_root_names(const query::MatchNode& filter, std::vector<std::string>& names) {
-  if (!filter.path.empty()) names.emplace_back(document::split_path(filter.path).head);
-  for (const query::MatchNode& child : filter.children) add_root_names(child, names);
+void add_root_names(DocumentView filter, std::vector<std::string>& names) {
+  for (const auto& [name, value] : filter) {
+    if (!name.starts_with('$') || !value.is_array()) {
+      names.emplace_back(document::split_path(name).head);
+      continue;
+    }
+    for (const document::Field& clause : value.as_document())
+      add_root_names(clause.value.as_document(), names);
+  }
 }
 
 }  // namespace
@@ -24,14 +29,14 @@ Result<GlobalIndex> GlobalIndex::compile(const routing::CollectionMetadata& meta
                                          const routing::IndexDefinition& definition,
                                          const document::ShardKeyPattern& pattern) {
   ASSIGN_OR_RETURN(auto specification,
-                   query::IndexSpecification::parse(DocumentView(definition.specification())));
+                   query::IndexSpecification::load(DocumentView(definition.specification())));
   specification.fields.front().direction = document::Direction::ascending;
   GlobalIndex index;
   for (const query::IndexField& field : specification.fields)
     index.root_names_.emplace_back(document::split_path(field.path).head);
   ASSIGN_OR_RETURN(index.index_,
                    Index::compile(definition.id(), std::move(specification), pattern));
-  add_root_names(index.index_.get_partial_filter(), index.root_names_);
+  add_root_names(DocumentView(index.index_.get_specification().partial_filter), index.root_names_);
   index.entry_collection_name_ = messages::make_entry_collection_name(
       {IncarnationId{metadata.incarnation()}, definition.id()});
   return index;

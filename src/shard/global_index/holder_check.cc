@@ -1,3 +1,6 @@
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
 #include "messages/transaction_id.h"
 #include "shard/global_index/global_index_context.h"
 #include "shard/ownership/ownership_check.h"
@@ -11,25 +14,72 @@ using messages::CheckHoldersRequest;
 using messages::HolderCheckResult;
 using State = HolderCheckResult::State;
 
-State evaluate_document(const GlobalIndex& index, const CheckHoldersRequest::Item& item,
-                        const storage::Value& document) {
-  State state = HolderCheckResult::RELEASED;
-  for (const std::string& index_key : index.get_stored_keys(document.get())) {
-    if (index_key == item.index_key()) return HolderCheckResult::HELD;
-    if (index.make_entry_key(index_key, item.key()) == item.entry_key())
-      state = HolderCheckResult::SHARED;
+// Evaluates all items that name a document at once, because that derives all of its keys.
+class ItemEvaluator {
+ public:
+  enum class Source : std::uint8_t { stored, written };
+
+  explicit ItemEvaluator(const CheckHoldersRequest& request) : request_(request) {
+    for (int position = 0; position < request.items_size(); ++position)
+      groups_[request.items(position).key()].positions.push_back(position);
   }
-  return state;
-}
+
+  State evaluate_item(const GlobalIndex& index, int position, const storage::Value& document,
+                      Source source) {
+    if (!document) return HolderCheckResult::RELEASED;
+    Group& group = groups_.at(request_.items(position).key());
+    Evaluation& evaluation = group.evaluations[to_underlying(source)];
+    if (evaluation.document.lock() != document)
+      evaluation = {document, evaluate_items(index, group.positions, *document)};
+    return evaluation
+        .states[std::ranges::lower_bound(group.positions, position) - group.positions.begin()];
+  }
+
+ private:
+  struct Evaluation {
+    std::weak_ptr<const std::string> document;
+    // Parallel to Group::positions.
+    std::vector<State> states;
+  };
+  struct Group {
+    // In the request's items, ascending.
+    std::vector<int> positions;
+    // By Source.
+    std::array<Evaluation, 2> evaluations;
+  };
+
+  std::vector<State> evaluate_items(const GlobalIndex& index, std::span<const int> positions,
+                                    const std::string& document) const {
+    const std::vector<std::string> index_keys = index.get_stored_keys(&document);
+    absl::flat_hash_set<std::string> entry_keys;
+    for (const std::string& index_key : index_keys)
+      entry_keys.insert(index.make_entry_key(index_key, request_.items(positions.front()).key()));
+    std::vector<State> states;
+    for (const int position : positions) {
+      const CheckHoldersRequest::Item& item = request_.items(position);
+      if (std::ranges::binary_search(index_keys, item.index_key())) {
+        states.push_back(HolderCheckResult::HELD);
+      } else {
+        states.push_back(entry_keys.contains(item.entry_key()) ? HolderCheckResult::SHARED
+                                                               : HolderCheckResult::RELEASED);
+      }
+    }
+    return states;
+  }
+
+  const CheckHoldersRequest& request_;
+  absl::flat_hash_map<std::string_view, Group> groups_;
+};
 
 // A transaction adds a holder only once the write is in its write set.
 State evaluate_locked_document(const GlobalIndex& index, const CheckHoldersRequest& request,
-                               const CheckHoldersRequest::Item& item, State stored_state,
+                               ItemEvaluator& evaluator, int position, State stored_state,
                                const Transaction& transaction, std::string_view storage_key) {
   if (!transaction.is_active()) return HolderCheckResult::PENDING;
   const std::optional<storage::Value> written = transaction.write_set.find_document(storage_key);
   if (!written) return stored_state;
-  const State written_state = evaluate_document(index, item, *written);
+  const State written_state =
+      evaluator.evaluate_item(index, position, *written, ItemEvaluator::Source::written);
   if (written_state == stored_state) return stored_state;
   if (transaction.id == request.transaction_id())
     return written_state == HolderCheckResult::HELD ? written_state : HolderCheckResult::SHARED;
@@ -65,19 +115,21 @@ bool has_write_conflict(TransactionContext& context, const CheckHoldersRequest& 
 
 Result<State> check_holder(GlobalIndexContext& context, WriteBatch& write_batch,
                            const Schema& schema, const CheckHoldersRequest& request,
-                           const CheckHoldersRequest::Item& item) {
+                           ItemEvaluator& evaluator, int position) {
+  const CheckHoldersRequest::Item& item = request.items(position);
   const GlobalIndex* const index = schema.find_global_index(request.index_id());
   if (index == nullptr) return HolderCheckResult::PENDING;
   const std::string storage_key = schema.make_document_key(item.key());
   ASSIGN_OR_RETURN(const storage::Value document, write_batch.read(storage_key));
-  State state = evaluate_document(*index, item, document);
+  State state = evaluator.evaluate_item(*index, position, document, ItemEvaluator::Source::stored);
   if (!request.transaction_id().empty() &&
       has_write_conflict(context.shard, request, schema, item.key()))
     return HolderCheckResult::PENDING;
   LockTable& locks = context.shard.catalog.get_locks();
   // Every holder is a Transaction.
   if (const auto* transaction = static_cast<Transaction*>(locks.find_holder(storage_key))) {
-    state = evaluate_locked_document(*index, request, item, state, *transaction, storage_key);
+    state = evaluate_locked_document(*index, request, evaluator, position, state, *transaction,
+                                     storage_key);
     if (state == HolderCheckResult::PENDING && request.priority_time() != 0) {
       const std::array<Mutation, 1> write{{{MutationKind::put, storage_key}}};
       std::ignore = locks.check_mutations(write, context.shard.options.transaction_lock_delay);
@@ -86,7 +138,8 @@ Result<State> check_holder(GlobalIndexContext& context, WriteBatch& write_batch,
   if (state == HolderCheckResult::HELD || state == HolderCheckResult::PENDING) return state;
   const HybridTime priority_time{request.priority_time() != 0 ? request.priority_time()
                                                               : UINT64_MAX};
-  return context.entry_writer.revoke_claims(storage_key, item.entry_key(), priority_time)
+  return context.entry_writer.revoke_claims(storage_key, request.index_id(), item.entry_key(),
+                                            priority_time)
              ? state
              : HolderCheckResult::PENDING;
 }
@@ -110,11 +163,12 @@ Task<Result<messages::CheckHoldersReply>> check_holders(GlobalIndexContext& cont
         co_await replica.reserve_time(term, time, get_request_deadline(context.shard.runtime)));
   }
   messages::CheckHoldersReply reply;
+  ItemEvaluator evaluator(request);
   const ItemStager check = [&](WriteBatch& write_batch, const Collection& collection,
                                int index) -> Status {
     const CheckHoldersRequest::Item& item = request.items(index);
-    ASSIGN_OR_RETURN(const State state,
-                     check_holder(context, write_batch, *collection.schema, request, item));
+    ASSIGN_OR_RETURN(const State state, check_holder(context, write_batch, *collection.schema,
+                                                     request, evaluator, index));
     HolderCheckResult& result = *reply.add_results();
     result.set_state(state);
     result.set_document_key(item.key());

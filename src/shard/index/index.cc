@@ -2,12 +2,14 @@
 
 #include <algorithm>
 #include <atomic>
+#include <mutex>
 
 #include "document/builder.h"
 #include "document/json.h"
 #include "document/text.h"
 #include "query/match/match_node.h"
 #include "query/path_values.h"
+#include "query/work_budget.h"
 #include "shard/index/array_comparison.h"
 #include "shard/index/derived_keys.h"
 
@@ -21,7 +23,10 @@ struct Index::Program {
   document::ShardKeyPattern pattern;
   // These point into `specification`. The derived fields have no path.
   std::vector<std::string_view> paths;
-  query::MatchNode partial_filter;
+  // Compiled at its first use, because the loop compiles all of a collection's indexes at once.
+  mutable Result<query::MatchNode> partial_filter = query::MatchNode();
+  mutable std::once_flag filter_compilation_flag;
+  mutable std::atomic<bool> is_filter_compiled = false;
   bool has_incompatible_keys = false;
   mutable std::atomic<std::uint64_t> use_count = 0;
 };
@@ -156,8 +161,7 @@ std::optional<ArrayKeys> find_array_keys(const Index& index,
                                          DocumentView document) {
   Result<query::ArrayPaths> found = query::find_array_paths(document, paths);
   if (!found.ok() || found->array.as_document().empty()) return std::nullopt;
-  const Result<bool> is_included =
-      query::MatchEvaluator().match_document(index.get_partial_filter(), document);
+  const Result<bool> is_included = index.matches_partial_filter(document);
   if (!is_included.ok() || !*is_included) return std::nullopt;
   return ArrayKeys(index.get_specification(), *std::move(found));
 }
@@ -188,9 +192,7 @@ Result<Index> Index::compile(std::uint64_t id, query::IndexSpecification specifi
   for (const query::IndexField& field : program->specification.fields) {
     if (!field.is_derived()) program->paths.push_back(field.path);
   }
-  ASSIGN_OR_RETURN(program->partial_filter,
-                   query::parse_filter(DocumentView(program->specification.partial_filter),
-                                       {.collation = program->specification.get_collation()}));
+  program->is_filter_compiled = program->specification.partial_filter.empty();
   program->has_incompatible_keys = !program->specification.check_collation_version().ok();
   Index index;
   index.id_ = id;
@@ -204,7 +206,28 @@ const query::IndexSpecification& Index::get_specification() const {
   return program_->specification;
 }
 
-const query::MatchNode& Index::get_partial_filter() const { return program_->partial_filter; }
+Result<const query::MatchNode*> Index::get_partial_filter() const {
+  constexpr std::size_t steps_per_byte = 4;
+  const Program& program = *program_;
+  if (!program.is_filter_compiled) {
+    const DocumentView filter(program.specification.partial_filter);
+    const Error deferral{ErrorCode::operation_failed, "the partial filter has not been compiled"};
+    if (!query::WorkBudget::charge_attempt(steps_per_byte * filter.bytes().size())) return deferral;
+    std::call_once(program.filter_compilation_flag, [&] {
+      const query::WorkBudget::Exemption exemption;
+      program.partial_filter =
+          query::parse_filter(filter, {.collation = program.specification.get_collation()});
+      program.is_filter_compiled = true;
+    });
+  }
+  if (!program.partial_filter.ok()) return program.partial_filter.error();
+  return &*program.partial_filter;
+}
+
+Result<bool> Index::matches_partial_filter(DocumentView document) const {
+  ASSIGN_OR_RETURN(const query::MatchNode* const filter, get_partial_filter());
+  return query::MatchEvaluator().match_document(*filter, document);
+}
 
 bool Index::has_incompatible_keys() const { return program_->has_incompatible_keys; }
 
@@ -216,8 +239,7 @@ Result<std::vector<std::string>> Index::get_keys(DocumentView document) const {
   const query::IndexSpecification& specification = program_->specification;
   if (has_incompatible_keys()) return make_incompatible_keys_error(specification);
   std::vector<std::string> keys;
-  ASSIGN_OR_RETURN(const bool is_included,
-                   query::MatchEvaluator().match_document(program_->partial_filter, document));
+  ASSIGN_OR_RETURN(const bool is_included, matches_partial_filter(document));
   if (!is_included) return keys;
   ASSIGN_OR_RETURN(query::PathValues values, query::extract_path_values(document, program_->paths));
   std::vector<std::vector<document::Value>> derived_values;
@@ -254,8 +276,7 @@ Result<std::vector<std::string>> Index::get_keys(DocumentView document) const {
 }
 
 Result<bool> Index::contains_document(DocumentView document) const {
-  ASSIGN_OR_RETURN(const bool is_included,
-                   query::MatchEvaluator().match_document(program_->partial_filter, document));
+  ASSIGN_OR_RETURN(const bool is_included, matches_partial_filter(document));
   if (is_included && program_->specification.has_derived_field()) {
     ASSIGN_OR_RETURN(const std::vector<std::string> keys, get_keys(document));
     return !keys.empty();

@@ -49,8 +49,10 @@ class Index {
   std::uint64_t get_id() const { return id_; }
   bool is_unique() const { return is_unique_; }
   const query::IndexSpecification& get_specification() const;
-  // Matches everything unless the index is partial.
-  const query::MatchNode& get_partial_filter() const;
+  // Matches everything unless the index is partial. The first call compiles it, and fails if that
+  // would exhaust an attempt's WorkBudget.
+  Result<const query::MatchNode*> get_partial_filter() const;
+  Result<bool> matches_partial_filter(document::DocumentView document) const;
   // True if another version of ICU has encoded the entries. get_keys then fails.
   bool has_incompatible_keys() const;
   // Of the queries and writes that have read the index in this process.

@@ -7,6 +7,7 @@
 #include "query/filter_implication.h"
 #include "query/path_values.h"
 #include "query/work_budget.h"
+#include "shard/conversions.h"
 #include "shard/index/derived_keys.h"
 #include "shard/index/key_predicates.h"
 
@@ -24,6 +25,8 @@ using query::ValueBounds;
 // Each costs a seek in every batch. Release 0.2 merges at most the second number.
 constexpr std::size_t max_merged_prefix_count = 256;
 constexpr std::size_t max_null_prefix_count = 128;
+// With more merged prefixes, their combinations with the intervals are limited.
+constexpr std::size_t max_unlimited_prefix_count = 3;
 // Of all prefixes of a merged plan.
 constexpr std::size_t max_merged_prefix_bytes = 4 * mebibyte;
 // The branches of an $or repeat the bounds of the other conjuncts only within this many bytes for
@@ -446,9 +449,12 @@ std::optional<ScoredPlan> IndexPlanner::plan_merged_scan(const Index& index,
   std::vector<FieldBounds> field_bounds = get_field_bounds(fields);
   add_expression_bounds(fields, field_bounds);
   KeyBounds bounds = get_key_bounds(sort_fields, std::span(field_bounds).subspan(*sort_start));
-  // Each interval repeats the prefix.
-  if (bounds.intervals.size() * prefix.size() > max_merged_prefix_bytes)
-    bounds = {.intervals = {KeyInterval()}};
+  // Each interval repeats the prefix, and takes a seek for every prefix.
+  const bool has_many_seeks =
+      prefixes->size() > max_unlimited_prefix_count &&
+      bounds.intervals.size() * prefixes->size() > query::max_combination_count;
+  if (has_many_seeks || bounds.intervals.size() * prefix.size() > max_merged_prefix_bytes)
+    bounds = {.intervals = {get_hull(bounds.intervals)}};
   for (KeyInterval& interval : bounds.intervals)
     interval = {prefix + interval.min, prefix + interval.max};
   for (std::size_t position = 0; position < *sort_start; ++position) {
@@ -470,6 +476,10 @@ std::optional<ScoredPlan> IndexPlanner::plan_merged_scan(const Index& index,
 
 bool IndexPlanner::is_index_complete(const Index& index) const {
   const query::IndexSpecification& specification = index.get_specification();
+  const auto implies_partial_filter = [&] {
+    const Result<const query::MatchNode*> partial_filter = index.get_partial_filter();
+    return partial_filter.ok() && implies(filter_, **partial_filter);
+  };
   if (specification.has_derived_field()) {
     const auto is_required = [&](const Constraint& constraint) {
       return std::ranges::any_of(specification.fields, [&](const IndexField& field) {
@@ -478,11 +488,10 @@ bool IndexPlanner::is_index_complete(const Index& index) const {
                !find_derived_bounds(field, *constraint.predicate).is_unbounded();
       });
     };
-    return std::ranges::any_of(constraints_, is_required) &&
-           implies(filter_, index.get_partial_filter());
+    return std::ranges::any_of(constraints_, is_required) && implies_partial_filter();
   }
   if (specification.partial_filter.empty() && !specification.is_sparse) return true;
-  if (!specification.is_sparse) return implies(filter_, index.get_partial_filter());
+  if (!specification.is_sparse) return implies_partial_filter();
   return std::ranges::any_of(specification.fields, [&](const IndexField& field) {
     return !has_numeric_component(field.path) &&
            implies(filter_, {.kind = MatchKind::exists, .path = field.path});

@@ -59,7 +59,7 @@ Result<IndexSet> IndexSet::compile(const routing::CollectionMetadata& metadata) 
   RETURN_IF_ERROR(add_index(id_index_id, query::make_id_index(DocumentView(metadata.collation()))));
   for (const routing::IndexDefinition& definition : metadata.indexes()) {
     ASSIGN_OR_RETURN(IndexSpecification specification,
-                     IndexSpecification::parse(DocumentView(definition.specification())));
+                     IndexSpecification::load(DocumentView(definition.specification())));
     if (definition.is_expiry_suspended()) specification.expire_after_seconds.reset();
     if (specification.document == query::get_id_order_index().document) {
       // Hints, plans and statistics name it as the index whose entries it holds.

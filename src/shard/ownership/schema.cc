@@ -20,8 +20,7 @@ Result<std::shared_ptr<const Schema>> Schema::compile(const routing::CollectionM
                      GlobalIndex::compile(metadata, definition, schema->pattern));
     schema->global_index_version = metadata.index_version();
   }
-  schema->validator =
-      query::Validator::compile(document::DocumentView(metadata.options()), collation);
+  schema->validator = query::Validator::load(document::DocumentView(metadata.options()), collation);
   const std::string layout(1, schema->pattern == document::ShardKeyPattern() ? '\0' : '\1');
   schema->document_prefix = make_key(document_tag, schema->incarnation, layout);
   schema->indexes_prefix = make_key(index_tag, schema->incarnation, layout);

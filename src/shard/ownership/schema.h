@@ -48,9 +48,8 @@ struct Schema {
   std::vector<GlobalIndex> global_indexes;
   // See messages::ScanReply.
   std::uint64_t global_index_version = 0;
-  // Null if every document is valid. The router has compiled it, but this host may lack one of its
-  // time zones, for example. That error must fail writes, and not the member.
-  Result<std::shared_ptr<const query::Validator>> validator = nullptr;
+  // Null if every document is valid.
+  std::shared_ptr<const query::Validator> validator;
   std::string document_prefix;
   // Common to the entries of all indexes.
   std::string indexes_prefix;

@@ -506,7 +506,7 @@ Status DocumentCursor::visit_entry_document(Batch& batch, std::string_view key,
     Result<std::optional<std::string>> found = find_first_entry(document_key, *document);
     if (budget && query::WorkBudget::is_exhausted()) return batch.defer_slow_document();
     ASSIGN_OR_RETURN(const std::optional<std::string> first, std::move(found));
-    if (first != key) {
+    if (!first || get_merged_entry(plan_, *first) != key) {
       if (first) batch.first_entries->insert_entry(prefix_ + std::string(document_key), *first);
       return {};
     }
@@ -519,8 +519,10 @@ Result<bool> DocumentCursor::follows_known_entry(const Batch& batch, std::string
                                                  std::string_view document_key) const {
   const std::optional<std::string> entry =
       batch.first_entries->find_entry(prefix_ + std::string(document_key));
-  if (!entry || (is_ascending() ? *entry >= key : *entry <= key) ||
-      !document::interval_set_contains(plan_.multikey_intervals, *entry)) {
+  if (!entry) return false;
+  const std::string merged_entry = get_merged_entry(plan_, *entry);
+  if ((is_ascending() ? merged_entry >= key : merged_entry <= key) ||
+      !document::interval_set_contains(plan_.multikey_intervals, merged_entry)) {
     return false;
   }
   if (batch.mode == storage::ReadMode::memory_only) return Error{ErrorCode::unavailable};
@@ -578,15 +580,18 @@ Result<std::optional<std::string>> DocumentCursor::find_first_entry(
     std::string_view key, std::string_view document) const {
   const std::vector<KeyInterval>& intervals = plan_.multikey_intervals;
   ASSIGN_OR_RETURN(std::vector<std::string> entries, plan_.index->get_keys(DocumentView(document)));
-  if (!plan_.merged_prefixes.empty()) {
-    for (std::string& entry : entries) entry = get_merged_entry(plan_, std::move(entry));
-    std::ranges::sort(entries);
-  }
   if (!is_ascending()) std::ranges::reverse(entries);
+  std::optional<std::string> first;
+  std::string first_merged;
   for (std::string& entry : entries) {
-    if (document::interval_set_contains(intervals, entry.append(key))) return std::move(entry);
+    std::string merged = get_merged_entry(plan_, entry.append(key));
+    if (first && (is_ascending() ? merged >= first_merged : merged <= first_merged)) continue;
+    if (!document::interval_set_contains(intervals, merged)) continue;
+    first = std::move(entry);
+    first_merged = std::move(merged);
+    if (plan_.merged_prefixes.empty()) break;
   }
-  return std::nullopt;
+  return first;
 }
 
 bool DocumentCursor::covers_entry(std::string_view document_key, std::string_view entry) const {
@@ -609,6 +614,7 @@ Result<bool> DocumentCursor::is_in_last_batch(std::string_view key,
   std::optional<std::string> entry(key);
   if (plan_.index != nullptr) {
     ASSIGN_OR_RETURN(entry, find_first_entry(key, document));
+    if (entry) entry = get_merged_entry(plan_, *std::move(entry));
   }
   if (!entry || !remaining_before_batch_.contains(*entry)) return false;
   if (!is_complete_ && remaining_.contains(*entry)) return false;

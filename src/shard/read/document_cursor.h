@@ -214,6 +214,7 @@ class DocumentCursor {
   Status call_visitor(Batch& batch, std::string_view key, std::string_view document);
   // True if ScanPlan::restricting_index is null or has the document.
   Result<bool> is_in_restricting_index(std::string_view document) const;
+  // Returns the document's first entry in the scan as it is stored, without get_merged_entry.
   Result<std::optional<std::string>> find_first_entry(std::string_view key,
                                                       std::string_view document) const;
 

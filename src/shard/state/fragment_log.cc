@@ -5,6 +5,7 @@
 
 #include "replication/range_replay.h"
 #include "runtime/executor.h"
+#include "shard/state/index_runs.h"
 #include "shard/state/storage_keys.h"
 
 namespace waybill::shard {
@@ -36,7 +37,9 @@ Result<std::vector<Mutation>> decode_fragments(std::span<const storage::Value> f
   std::string payload;
   payload.reserve(fragments.size() * fragments.front()->size());
   for (const storage::Value& fragment : fragments) payload.append(*fragment);
-  return decode_payload(payload);
+  ASSIGN_OR_RETURN(std::vector<Mutation> mutations, decode_payload(payload));
+  merge_index_entries(mutations);
+  return mutations;
 }
 
 // Returns null if the fragment is absent.

@@ -72,6 +72,9 @@ struct Mutation {
   bool is_in_run = false;
   // With a change_record: the document that it replaces, for snapshots. It is not logged.
   storage::Value old_document;
+  // With a change_record, after merge_index_entries: the write's index entries in the encoding of a
+  // SortedRun, but in any order. It is not logged.
+  storage::Value index_entries;
 };
 
 // Visits the storage keys that `mutation` puts or removes one by one.

@@ -7,33 +7,40 @@
 #include "shard/state/storage_keys.h"
 
 namespace waybill::shard {
-namespace {
 
-void collect_mutation(const Mutation& mutation, const storage::KeyRange& range,
-                      Overlay::Changes& changes) {
-  // Checks of unique keys must not pay for the documents of a bulk load.
-  const bool is_beyond_documents =
-      mutation.kind == MutationKind::put_compressed_run && range.begin.starts_with(index_tag);
-  if (is_run(mutation.kind) && range.is_below_end(mutation.key) && !is_beyond_documents) {
-    const storage::SortedRun run(mutation.value, get_run_format(mutation.kind));
-    for (std::size_t index = run.find_lower_bound(range.begin);
-         index < run.size() && range.is_below_end(run[index].key); ++index) {
-      changes.insert_or_assign(std::string(run[index].key), run[index].copy_value());
-    }
-  }
-  if (has_single_key(mutation.kind) && range.contains(mutation.key)) {
-    changes.insert_or_assign(mutation.key, mutation.value);
-  }
-}
-
-}  // namespace
-
-Overlay::Watch::Watch(Overlay& overlay, storage::KeyRange range)
-    : range_(std::move(range)), changes_(overlay.find_changes(range_)) {
+Overlay::Watch::Watch(Overlay& overlay, storage::KeyRange range, std::size_t max_run_entry_count)
+    : range_(std::move(range)), max_run_entry_count_(max_run_entry_count) {
+  for (const std::size_t number : overlay.list_mutation_numbers(range_))
+    collect_mutation(overlay.mutations_[number - overlay.first_number_]);
   overlay.watches_.push_back(*this);
 }
 
+void Overlay::Watch::collect_mutation(const Mutation& mutation) {
+  // Checks of unique keys must not pay for the documents of a bulk load.
+  const bool is_beyond_documents =
+      mutation.kind == MutationKind::put_compressed_run && range_.begin.starts_with(index_tag);
+  if (is_run(mutation.kind) && range_.is_below_end(mutation.key) && !is_beyond_documents) {
+    const storage::SortedRun run(mutation.value, get_run_format(mutation.kind));
+    std::size_t index = run.find_lower_bound(range_.begin);
+    if (run.size() - index > max_run_entry_count_ &&
+        range_.is_below_end(run[index + max_run_entry_count_].key)) {
+      is_complete_ = false;
+      return;
+    }
+    for (; index < run.size() && range_.is_below_end(run[index].key); ++index)
+      changes_.insert_or_assign(std::string(run[index].key), run[index].copy_value());
+  }
+  if (has_single_key(mutation.kind) && range_.contains(mutation.key)) {
+    changes_.insert_or_assign(mutation.key, mutation.value);
+  }
+}
+
 Overlay::Changes Overlay::find_changes(const storage::KeyRange& range) {
+  Watch watch(*this, range);
+  return std::move(watch.changes_);
+}
+
+std::vector<std::size_t> Overlay::list_mutation_numbers(const storage::KeyRange& range) {
   for (; ordered_count_ < mutations_.size(); ++ordered_count_) {
     const Mutation& mutation = mutations_[ordered_count_];
     const std::size_t number = first_number_ + ordered_count_;
@@ -46,11 +53,7 @@ Overlay::Changes Overlay::find_changes(const storage::KeyRange& range) {
     numbers.push_back(entry->second);
   }
   std::ranges::sort(numbers);
-  Changes changes;
-  for (const std::size_t number : numbers) {
-    collect_mutation(mutations_[number - first_number_], range, changes);
-  }
-  return changes;
+  return numbers;
 }
 
 void Overlay::unorder_first_mutation() {
@@ -71,7 +74,7 @@ void Overlay::stage_mutation(Mutation mutation) {
   const Mutation& staged = mutations_.emplace_back(std::move(mutation));
   ++staged_count_;
   staged_bytes_ += staged.key.size() + (staged.value ? staged.value->size() : 0);
-  for (Watch& watch : watches_) collect_mutation(staged, watch.range_, watch.changes_);
+  for (Watch& watch : watches_) watch.collect_mutation(staged);
   if (!has_single_key(staged.kind)) return;
   const auto [existing, is_new] = last_mutations_.emplace(staged.key, &staged);
   if (!is_new) {

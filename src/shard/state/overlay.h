@@ -33,14 +33,21 @@ class Overlay {
   // taken with no suspension since construction, are the range's latest state at any later time.
   class Watch : public ListHook<> {
    public:
-    Watch(Overlay& overlay, storage::KeyRange range);
+    // It skips a run with more than `max_run_entry_count` entries in `range`.
+    Watch(Overlay& overlay, storage::KeyRange range, std::size_t max_run_entry_count = SIZE_MAX);
+    // False if it has skipped a run.
+    bool is_complete() const { return is_complete_; }
     const Changes& get_changes() const { return changes_; }
 
    private:
     friend class Overlay;
 
+    void collect_mutation(const Mutation& mutation);
+
     storage::KeyRange range_;
+    std::size_t max_run_entry_count_;
     Changes changes_;
+    bool is_complete_ = true;
   };
 
   // Returns the pending value of `key` (null if removed), or nullopt if there is none.
@@ -76,6 +83,8 @@ class Overlay {
     std::size_t operator()(std::string_view key) const { return compute_checksum(key); }
   };
 
+  // Of those that may change `range`, in ascending order.
+  std::vector<std::size_t> list_mutation_numbers(const storage::KeyRange& range);
   void unorder_first_mutation();
 
   // In log order; the last staged_count_ belong to no entry yet.

@@ -25,6 +25,7 @@ constexpr std::size_t max_reused_mutation_bytes = 4 * kibibyte;
 // Leaves the mutation without values, so that a reused one keeps none alive.
 void add_to_batch(storage::WriteBatch& batch, Mutation& mutation) {
   mutation.old_document.reset();
+  mutation.index_entries.reset();
   storage::Value value = std::move(mutation.value);
   if (mutation.is_in_run) return;
   if (mutation.kind == MutationKind::remove_range)

@@ -2,6 +2,7 @@
 
 #include "shard/global_index/entry_writer.h"
 #include "shard/state/change_record.h"
+#include "shard/state/index_runs.h"
 #include "shard/statistics/statistics.h"
 #include "shard/transaction/session_marks.h"
 #include "shard/transaction/transaction_keys.h"
@@ -9,6 +10,10 @@
 
 namespace waybill::shard {
 namespace {
+
+// Of those that a commit reports to the EntryWriter in its one step. The sweeper finds the holders
+// that the others have left.
+constexpr std::size_t max_global_change_count = 32'768;
 
 // What a commit's plan depends on. Background jobs share it.
 struct CommitInput {
@@ -49,6 +54,7 @@ std::vector<std::shared_ptr<const Schema>> find_schemas(const Catalog& catalog,
 Result<CommitPlan> plan_commit(const CommitInput& input, PlanLimits limits) {
   limits.is_on_loop = false;
   CommitPlan plan;
+  std::size_t global_change_count = 0;
   const auto add_mutation = [&](Mutation mutation) {
     plan.byte_count += get_encoded_size(mutation);
     plan.change_record_count += mutation.change_record.empty() ? 0 : 1;
@@ -67,7 +73,8 @@ Result<CommitPlan> plan_commit(const CommitInput& input, PlanLimits limits) {
     ChangePlan changed;
     RETURN_IF_ERROR(
         plan_change(schema, write.get_change(schema), {.is_checked = false}, limits, changed));
-    if (!changed.global_changes.empty())
+    global_change_count += changed.global_changes.size();
+    if (!changed.global_changes.empty() && global_change_count <= max_global_change_count)
       plan.global_changes[index] = std::move(changed.global_changes);
     std::string& record = changed.mutations.back().change_record;
     if (write.event) {
@@ -77,8 +84,10 @@ Result<CommitPlan> plan_commit(const CommitInput& input, PlanLimits limits) {
     }
     for (Mutation& mutation : changed.mutations) add_mutation(std::move(mutation));
   }
-  if (plan.byte_count > limits.slice_bytes)
+  if (plan.byte_count > limits.slice_bytes) {
     plan.fragments = encode_fragments(plan.mutations, limits.slice_bytes);
+    merge_index_entries(plan.mutations);
+  }
   return plan;
 }
 

@@ -6,6 +6,7 @@
 #include "messages/transaction_methods.h"
 #include "runtime/executor.h"
 #include "shard/index/index_entry.h"
+#include "shard/state/index_runs.h"
 #include "storage/store/sorted_run.h"
 
 namespace waybill::shard {
@@ -15,10 +16,12 @@ constexpr Duration eviction_interval = 250ms;
 // An undo is kept for a scan's next batch, or for a transaction's next scan.
 constexpr Duration undo_idle_timeout = 1s;
 constexpr std::size_t max_undo_count = 256;
-// The most versions that one call visits.
+// The most versions and index entries that one call visits.
 constexpr std::uint64_t max_visited_count = 2048;
 // Of a Version, its allocations and its slot in the hash table.
 constexpr std::size_t version_overhead_bytes = 192;
+// Of one of Version::removal_hashes and its slot in the hash table.
+constexpr std::size_t removal_overhead_bytes = 40;
 
 Error make_uncertain_error() {
   Error error = make_error(ErrorCode::snapshot_unavailable,
@@ -47,8 +50,29 @@ std::string serialize_intervals(std::span<const KeyInterval> intervals) {
   return bytes;
 }
 
-std::uint64_t hash_unique_key(std::string_view entry_key, std::string_view entry_value) {
-  return compute_checksum(parse_index_entry(entry_key, entry_value).index_key);
+std::size_t get_document_key_size(std::string_view storage_key) {
+  // The byte of the layout precedes the document key.
+  return split_key(document_tag, storage_key).suffix.size() - 1;
+}
+
+// `entries` are the Mutation::index_entries of the document with `storage_key`.
+std::vector<std::uint64_t> hash_removed_unique_keys(const Schema& schema,
+                                                    std::string_view storage_key,
+                                                    std::string_view entries) {
+  const std::span<const Index> indexes = schema.indexes.get_indexes();
+  std::vector<std::uint64_t> hashes;
+  if (std::ranges::none_of(indexes, &Index::is_unique)) return hashes;
+  const std::size_t document_key_size = get_document_key_size(storage_key);
+  while (!entries.empty()) {
+    const storage::SortedRun::Entry entry = storage::SortedRun::load_entry(entries.data());
+    entries.remove_prefix(storage::SortedRun::get_encoded_size(entry));
+    if (!entry.is_removal()) continue;
+    const auto id = load_big_endian<std::uint64_t>(entry.key.data() + schema.indexes_prefix.size());
+    const auto index = std::ranges::lower_bound(indexes, id, {}, &Index::get_id);
+    if (index != indexes.end() && index->get_id() == id && !index->is_unique()) continue;
+    hashes.push_back(compute_checksum(entry.key.substr(0, entry.key.size() - document_key_size)));
+  }
+  return hashes;
 }
 
 bool have_same_keys(const CollectionRecord& left, const CollectionRecord& right) {
@@ -92,8 +116,7 @@ Status VersionHistory::record_entry(std::span<const Mutation> mutations, HybridT
   std::size_t first_entry_index = 0;
   for (std::size_t index = 0; index < mutations.size(); ++index) {
     const Mutation& mutation = mutations[index];
-    if (mutation.kind != MutationKind::remove_range && mutation.key.starts_with(index_tag))
-      continue;
+    if (is_index_change(mutation)) continue;
     if (!mutation.change_record.empty() && mutation.key.starts_with(document_tag)) {
       record_document(mutations.subspan(first_entry_index, index - first_entry_index), mutation,
                       common);
@@ -120,46 +143,32 @@ std::uint64_t VersionHistory::sum_undo_bytes() const {
   return byte_count;
 }
 
-void VersionHistory::add_version(Version version) {
-  byte_count_ += version_overhead_bytes + version.key.size() +
-                 (version.previous_value ? version.previous_value->size() : 0);
-  versions_.push_back(std::move(version));
+std::size_t VersionHistory::Version::get_byte_count() const {
+  return version_overhead_bytes + key.size() + (previous_value ? previous_value->size() : 0) +
+         (index_entries ? index_entries->size() : 0) +
+         removal_hashes.size() * removal_overhead_bytes;
 }
 
 void VersionHistory::record_document(std::span<const Mutation> index_entries,
-                                     const Mutation& mutation, const Version& common) {
-  storage::Value entry_value;
-  const auto add_entry = [&](std::string_view key, bool is_removal) {
-    if (is_removal && !entry_value) {
-      // The byte of the layout precedes the document key.
-      entry_value = storage::make_value(
-          make_index_entry_value(split_key(document_tag, mutation.key).suffix.size() - 1));
-    }
-    Version version = common;
-    version.key = key;
-    if (is_removal) {
-      version.previous_value = entry_value;
-      last_removal_numbers_[hash_unique_key(key, *entry_value)] = get_end_number();
-    }
-    add_version(std::move(version));
-  };
-  for (const Mutation& entry : index_entries) {
-    if (entry.kind != MutationKind::put_run) {
-      add_entry(entry.key, entry.value == nullptr);
-      continue;
-    }
-    for (std::string_view rest = *entry.value; !rest.empty();) {
-      const storage::SortedRun::Entry item = storage::SortedRun::load_entry(rest.data());
-      add_entry(item.key, item.is_removal());
-      rest.remove_prefix(storage::SortedRun::get_encoded_size(item));
-    }
-  }
-  Version version = common;
+                                     const Mutation& mutation, Version version) {
   version.key = mutation.key;
   version.previous_value = mutation.old_document;
+  version.index_entries =
+      mutation.index_entries ? mutation.index_entries : pack_index_entries(index_entries);
+  const Collection* const collection =
+      version.previous_value && version.index_entries
+          ? context_.catalog.find_collection(split_key(document_tag, mutation.key).incarnation)
+          : nullptr;
+  if (collection != nullptr) {
+    version.removal_hashes =
+        hash_removed_unique_keys(*collection->schema, mutation.key, *version.index_entries);
+  }
+  for (const std::uint64_t hash : version.removal_hashes)
+    last_removal_numbers_[hash] = get_end_number();
   version.previous_number =
       std::exchange(last_numbers_[compute_checksum(mutation.key)], get_end_number());
-  add_version(std::move(version));
+  byte_count_ += version.get_byte_count();
+  versions_.push_back(std::move(version));
 }
 
 bool VersionHistory::is_empty_since_creation(IncarnationId incarnation) const {
@@ -210,16 +219,14 @@ void VersionHistory::record_ownership(const Mutation& mutation, CatalogEvent eve
 void VersionHistory::evict_first_version() {
   const Version& version = versions_.front();
   horizon_ = std::max(horizon_, version.entry_time);
-  byte_count_ -= version_overhead_bytes + version.key.size() +
-                 (version.previous_value ? version.previous_value->size() : 0);
-  if (version.key.starts_with(document_tag)) {
-    const auto last = last_numbers_.find(compute_checksum(version.key));
-    if (last->second == first_number_) last_numbers_.erase(last);
-  } else if (version.previous_value) {
-    const auto last =
-        last_removal_numbers_.find(hash_unique_key(version.key, *version.previous_value));
-    if (last->second == first_number_) last_removal_numbers_.erase(last);
-  }
+  byte_count_ -= version.get_byte_count();
+  const auto erase_if_last = [this](auto& last_numbers, std::uint64_t hash) {
+    const auto last = last_numbers.find(hash);
+    if (last != last_numbers.end() && last->second == first_number_) last_numbers.erase(last);
+  };
+  erase_if_last(last_numbers_, compute_checksum(version.key));
+  for (const std::uint64_t hash : version.removal_hashes)
+    erase_if_last(last_removal_numbers_, hash);
   versions_.pop_front();
   ++first_number_;
 }
@@ -358,6 +365,28 @@ bool VersionHistory::may_be_released_after(HybridTime time, std::string_view uni
          versions_[last->second - first_number_].origin.time > time;
 }
 
+bool VersionHistory::undo_version(const Version& version, Undo& undo,
+                                  std::int64_t& remaining_count) {
+  const auto restore_key = [&](std::string_view key, const storage::Value& previous_value) {
+    if (undo.changes.find(key)) return;
+    undo.changes.put(key, previous_value, {});
+    undo.key_bytes += key.size() + version_overhead_bytes;
+  };
+  const std::string_view entries =
+      version.index_entries ? *version.index_entries : std::string_view();
+  const storage::Value entry_value =
+      storage::make_value(make_index_entry_value(get_document_key_size(version.key)));
+  while (undo.next_offset < entries.size()) {
+    if (--remaining_count < 0) return false;
+    const auto entry = storage::SortedRun::load_entry(entries.data() + undo.next_offset);
+    restore_key(entry.key, entry.is_removal() ? entry_value : nullptr);
+    undo.next_offset += storage::SortedRun::get_encoded_size(entry);
+  }
+  undo.next_offset = 0;
+  restore_key(version.key, version.previous_value);
+  return true;
+}
+
 Result<std::optional<storage::Memtable>> VersionHistory::build_undo(
     const messages::SnapshotContext& snapshot, const Schema& schema,
     std::span<const KeyInterval> intervals) {
@@ -377,34 +406,22 @@ Result<std::optional<storage::Memtable>> VersionHistory::build_undo(
         std::move(undos_.extract(std::ranges::min_element(undos_, {}, get_priority)).mapped()));
   }
   undo.next_number = std::max(undo.next_number, find_first_number(time));
-  VersionNumber end_number = std::min(get_end_number(), undo.next_number + max_visited_count);
-  // A document's version follows those of its index entries.
-  while (end_number > undo.next_number &&
-         !versions_[end_number - 1 - first_number_].key.starts_with(document_tag)) {
-    ++end_number;
-  }
-  for (VersionNumber number = undo.next_number; number < end_number; ++number) {
-    const Version& document = versions_[number - first_number_];
-    if (!document.key.starts_with(document_tag)) continue;
-    const VersionNumber first_entry_number = std::exchange(undo.next_number, number + 1);
+  for (std::int64_t remaining_count = max_visited_count; undo.next_number < get_end_number();
+       ++undo.next_number) {
+    if (--remaining_count < 0) return std::nullopt;
+    const Version& document = versions_[undo.next_number - first_number_];
     const CommitOrigin& origin = document.origin;
     if (origin.time <= time || !document.key.starts_with(prefix) ||
         !document::interval_set_contains(intervals,
                                          std::string_view(document.key).substr(prefix.size()))) {
       continue;
     }
-    for (VersionNumber undone = first_entry_number; undone <= number; ++undone) {
-      const Version& version = versions_[undone - first_number_];
-      if (undo.changes.find(version.key)) continue;
-      undo.changes.put(version.key, version.previous_value, {});
-      undo.key_bytes += version.key.size() + version_overhead_bytes;
-    }
+    if (!undo_version(document, undo, remaining_count)) return std::nullopt;
     if (origin.coordinator_shard_id == 0) continue;
     HybridTime& earliest =
         undo.prepare_times.emplace(origin.coordinator_shard_id, origin.prepare_time).first->second;
     earliest = std::min(earliest, origin.prepare_time);
   }
-  if (end_number < get_end_number()) return std::nullopt;
   for (const auto& [shard_id, prepare_time] : undo.prepare_times)
     RETURN_IF_ERROR(check_origin(snapshot, {{}, shard_id, prepare_time}));
   return std::optional(undo.changes);

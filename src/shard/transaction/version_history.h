@@ -49,7 +49,7 @@ class VersionHistory {
   bool is_changed_after(HybridTime time, std::string_view storage_key) const {
     return find_first_version(time, storage_key) != nullptr;
   }
-  // False only if no key of `range` has changed after `time`.
+  // False only if no document of `range` has changed after `time`.
   bool may_be_changed_after(HybridTime time, const storage::KeyRange& range) const;
   // Fails if an uncertain version that the shard decided itself may be in `range`.
   Status check_certain(const messages::SnapshotContext& snapshot,
@@ -63,8 +63,8 @@ class VersionHistory {
                                                       const Schema& schema,
                                                       std::span<const KeyInterval> intervals);
   Mutex& get_build_mutex() { return build_mutex_; }
-  // False only if no entry with this storage key, without its document key, was removed after
-  // `time`.
+  // False only if no entry of a unique index with this storage key, without its document key, was
+  // removed after `time`.
   bool may_be_released_after(HybridTime time, std::string_view unique_key) const;
 
  private:
@@ -72,8 +72,15 @@ class VersionHistory {
   using VersionNumber = std::uint64_t;
 
   struct Version {
+    std::size_t get_byte_count() const;
+
+    // Of a document.
     std::string key;
     storage::Value previous_value;
+    // The changes of its index entries, as in Mutation::index_entries.
+    storage::Value index_entries;
+    // Its keys in last_removal_numbers_.
+    std::vector<std::uint64_t> removal_hashes;
     // Rises along the versions of one key, and does not exceed entry_time.
     CommitOrigin origin;
     HybridTime entry_time{};
@@ -98,6 +105,8 @@ class VersionHistory {
     storage::Memtable changes;
     std::uint64_t key_bytes = 0;
     VersionNumber next_number = 0;
+    // In the index_entries of that version.
+    std::size_t next_offset = 0;
     // The earliest prepare_time of `changes`, by coordinator_shard_id.
     std::map<std::uint32_t, HybridTime> prepare_times;
     MonotonicTime use_time;
@@ -108,9 +117,10 @@ class VersionHistory {
   VersionNumber find_first_number(HybridTime time) const;
   const Version* find_first_version(HybridTime time, std::string_view storage_key) const;
   Status check_horizon(HybridTime time) const;
-  void add_version(Version version);
   void record_document(std::span<const Mutation> index_entries, const Mutation& mutation,
-                       const Version& common);
+                       Version version);
+  // Returns false if `remaining_count`, of keys, has ended within the version.
+  static bool undo_version(const Version& version, Undo& undo, std::int64_t& remaining_count);
   bool is_empty_since_creation(IncarnationId incarnation) const;
   Status record_collection(const Mutation& mutation, CatalogEvent event);
   void record_ownership(const Mutation& mutation, CatalogEvent event);
@@ -131,7 +141,7 @@ class VersionHistory {
   // By the hash of a document's key.
   absl::flat_hash_map<std::uint64_t, VersionNumber> last_numbers_;
   std::deque<CatalogEvent> catalog_events_;
-  // By the hash of a removed index entry's storage key without its document key.
+  // By the hash of a removed unique entry's storage key without its document key.
   absl::flat_hash_map<std::uint64_t, VersionNumber> last_removal_numbers_;
   // By the snapshot's time, and the encoded keys that they cover.
   std::map<std::pair<HybridTime, std::string>, Undo> undos_;

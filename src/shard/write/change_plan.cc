@@ -280,8 +280,7 @@ class ChangePlanner {
 };
 
 Status validate_change(const Schema& schema, const DocumentChange& change, ChangePlan& plan) {
-  if (!schema.validator.ok()) return schema.validator.error();
-  const query::Validator* const validator = schema.validator->get();
+  const query::Validator* const validator = schema.validator.get();
   if (validator == nullptr) return {};
   const document::DocumentView document(*change.new_document);
   Status status = validator->check_write(change.old_document.get(), document);

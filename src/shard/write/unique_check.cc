@@ -12,6 +12,8 @@ using document::DocumentView;
 
 // Entries read under one unique key: its holder, and those of ranges in transit.
 constexpr std::size_t max_unique_entries = 16;
+// The loop does not compare a larger run with the write's keys. The search is repeated instead.
+constexpr std::size_t max_watched_run_entry_count = 32'768;
 
 storage::KeyRange make_key_range(std::string_view prefix, std::string_view index_key) {
   return make_interval_range(prefix, document::make_prefix_interval(index_key));
@@ -89,8 +91,10 @@ Task<Status> BackgroundUniqueCheck::search_snapshot(LogContext& context,
                                                     std::vector<ChangePlan::UniqueKeys> keys) {
   WAYBILL_PROBE(context.runtime, "shard_unique_keys_checked_in_background");
   for (const ChangePlan::UniqueKeys& unique : keys) {
-    watches_.emplace_back(context.overlay, storage::make_prefix_range(
-                                               schema->make_index_prefix(unique.index->get_id())));
+    watches_.emplace_back(
+        context.overlay,
+        storage::make_prefix_range(schema->make_index_prefix(unique.index->get_id())),
+        max_watched_run_entry_count);
   }
   search_ =
       std::make_shared<const Search>(std::move(schema), std::move(owned), std::string(change.key),
@@ -114,6 +118,7 @@ Result<bool> BackgroundUniqueCheck::check_latest_state() const {
   if (!search_) return true;
   auto unique = search_->keys.begin();
   for (const Overlay::Watch& watch : watches_) {
+    if (!watch.is_complete()) return false;
     const std::size_t prefix_size = search_->schema->make_index_prefix(0).size();
     for (const auto& [key, value] : watch.get_changes()) {
       if (!value && key == conflict_key_) return false;

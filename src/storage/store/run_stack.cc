@@ -91,7 +91,7 @@ class RunCursor {
 bool RunStack::add_run(std::shared_ptr<const SortedRun> run) {
   std::size_t level_index = levels_.size();
   while (level_index > 0 && !overlaps_any(levels_[level_index - 1], *run)) --level_index;
-  if (level_index == max_level_count) return false;
+  if (level_index >= max_level_count && run->size() < min_exempt_entry_count) return false;
   Level& level = level_index < levels_.size() ? levels_[level_index] : levels_.emplace_back();
   const auto position = level.begin() + std::ptrdiff_t(find_run(level, run->get_first_key()));
   level.insert(position, std::move(run));

@@ -24,9 +24,12 @@ class RunStack {
 
   // Every read within the range of the runs searches each level.
   static constexpr std::size_t max_level_count = 16;
+  // A run of this size may exceed max_level_count, because putting its entries one by one would
+  // stall the loop. A memtable holds few such runs.
+  static constexpr std::size_t min_exempt_entry_count = 32'768;
 
   bool empty() const { return levels_.empty(); }
-  // Returns false and adds nothing if the run would need more than max_level_count levels.
+  // Returns false and adds nothing if a smaller run would need more than max_level_count levels.
   bool add_run(std::shared_ptr<const SortedRun> run);
 
   std::optional<SortedRun::Entry> find(std::string_view key) const;
