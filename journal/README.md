@@ -82,6 +82,7 @@ The files describe the code at the time of the decision. [bugs/](bugs) has one w
 - [Requests by a shard key other than `_id`](shard_key_lookups.md)
 - [Batches of writes without the shard key](keyless_batches.md)
 - [Transactions: snapshots and the commit protocol](transactions.md)
+- [Applying an entry with many index changes](large_entries.md)
 - [The change events of a transaction](transaction_events.md)
 - [Global indexes: a superset of entries, without two-phase commit](global_indexes.md)
 - [Bounding the work of one query](query_work_limits.md)

@@ -13,6 +13,7 @@ import { Round, routerCount, shardCount } from './round.js';
  * @property {number} durationSeconds No round begins after this time.
  * @property {number} roundSeconds How long each round generates commands.
  * @property {number} firstRound
+ * @property {number} [featureWorkerCount] Each sends the commands of feature_commands.js.
  * @property {string} outputDirectory Receives the commands and the nodes' logs of each finding.
  */
 
@@ -45,7 +46,7 @@ async function saveFinding(round, finding, directory) {
     path.join(directory, 'finding.txt'),
     [finding.message, ...round.faultHistory, ''].join('\n'),
   );
-  for (const [index, { client }] of round.workers.entries()) {
+  for (const [index, { client }] of [...round.workers, ...round.featureWorkers].entries()) {
     await writeFile(path.join(directory, `worker${index}.txt`), `${client.history.join('\n')}\n`);
     for (const [name, bytes] of Object.entries(client.failedMessages)) {
       await writeFile(path.join(directory, `worker${index}-${name}`), bytes);
@@ -59,6 +60,7 @@ export async function runGenerator({
   durationSeconds,
   roundSeconds,
   firstRound,
+  featureWorkerCount = 0,
   outputDirectory,
 }) {
   const result = {
@@ -77,7 +79,7 @@ export async function runGenerator({
     do {
       monitor ??= await startMonitoredCluster(seed);
       const number = firstRound + result.roundCount++;
-      const round = new Round(monitor, seed, number);
+      const round = new Round(monitor, seed, number, featureWorkerCount);
       try {
         await round.run(1000 * roundSeconds);
       } catch (error) {
@@ -89,7 +91,8 @@ export async function runGenerator({
         await monitor.cluster.destroy();
         monitor = undefined;
       }
-      for (const worker of round.workers) result.commandCount += worker.commandCount;
+      for (const worker of [...round.workers, ...round.featureWorkers])
+        result.commandCount += worker.commandCount;
       result.peakMemoryBytes = Math.max(result.peakMemoryBytes, round.monitor.peakMemoryBytes);
       result.faultCount += round.faultHistory.length;
     } while (performance.now() < endMs);

@@ -9,6 +9,7 @@ import { startProcess, waybillBinary } from '../harness/process.js';
 import { Archiver } from './archiver.js';
 import { Finding, hangTimeoutMs } from './client.js';
 import { CollectionWorker, compareDigests } from './collection_worker.js';
+import { FeatureWorker } from './feature_worker.js';
 import { makeArray } from './values.js';
 
 export const shardCount = 2;
@@ -26,8 +27,9 @@ export class Round {
    * @param {import('./node_monitor.js').NodeMonitor} monitor
    * @param {number} seed
    * @param {number} number
+   * @param {number} featureWorkerCount At most 3.
    */
-  constructor(monitor, seed, number) {
+  constructor(monitor, seed, number, featureWorkerCount) {
     this.monitor = monitor;
     const createRandom = (/** @type {number} */ index) =>
       new Random(seed * 2 ** 20 + number * 8 + index);
@@ -44,6 +46,15 @@ export class Round {
     this.workers = makeArray(
       workerCount,
       (index) => new CollectionWorker(createRandom(index), `r${number}w${index}`, environment),
+    );
+    this.featureWorkers = makeArray(
+      featureWorkerCount,
+      (index) =>
+        new FeatureWorker(
+          createRandom(workerCount + 1 + index),
+          `r${number}f${index}`,
+          environment,
+        ),
     );
   }
 
@@ -137,7 +148,11 @@ export class Round {
     const endMs = performance.now() + durationMs;
     const isFinished = () => performance.now() > endMs || this.#controller.signal.aborted;
     this.faults = this.#injectFaults(isFinished);
-    await Promise.all([this.faults, this.#runWorkers((worker) => worker.runSteps(isFinished))]);
+    await Promise.all([
+      this.faults,
+      this.#runWorkers((worker) => worker.runSteps(isFinished)),
+      ...this.featureWorkers.map((worker) => worker.runSteps(isFinished)),
+    ]);
     await this.#runWorkers((worker) => worker.checkOperations());
     await this.monitor.cluster.waitUntilHealthy().catch((error) => {
       throw new Finding('hang', error.message);
@@ -147,6 +162,7 @@ export class Round {
     await Promise.all([this.#checkBackup(), comparison]);
     await this.#runWorkers((worker) => worker.deleteDocuments());
     await this.#runWorkers((worker) => worker.close());
+    await Promise.all(this.featureWorkers.map((worker) => worker.close()));
     await this.monitor.checkLogs();
   }
 

@@ -28,6 +28,7 @@ const { roundCount, commandCount, faultCount, peakMemoryBytes, findings } = awai
   durationSeconds: parseCount('duration'),
   roundSeconds: parseCount('round-seconds'),
   firstRound: parseCount('first-round'),
+  featureWorkerCount: 3,
   outputDirectory: flags.output,
 });
 console.log(

@@ -108,6 +108,13 @@ for is_unique, suffix in [(False, ""), (True, "_unique")]:
     tag_index = [IndexModel("tags", unique=is_unique)]
     add_index_requests(f"long_array{suffix}", tag_index, 1, ELEMENT_COUNT)
     add_index_requests(f"many_arrays{suffix}", tag_index, 9000, 66)
+add_request(
+    "long_array",
+    "replace",
+    fill_with(make_arrays(1, ELEMENT_COUNT - 20_000), [IndexModel("tags")]),
+    update_all({"$set": make_arrays(1, ELEMENT_COUNT - 20_000, first_value=10**6)()[0]}),
+    refusal_codes=(257,),
+)
 add_index_requests(
     "many_indexes", [IndexModel([("tags", 1), (f"f{index}", 1)]) for index in range(63)], 1, 1500
 )
@@ -165,23 +172,34 @@ def make_short_documents():
 
 
 SHORT = fill_with(make_short_documents, [IndexModel("n")])
+NESTED_UNIONS = []
+for _ in range(19):
+    nested = {"$unionWith": {"coll": "items", "pipeline": NESTED_UNIONS}}
+    NESTED_UNIONS = [nested, *[{"$unionWith": "items"}] * 990]
 PATHS = {f"f{index}": 1 for index in range(9999)}
-LONG_LIST = {"$in": list(range(1_000_000))}
+LONG_LIST = {"$in": list(range(300_000))}
 for name, send in {
     "inserts": write_in_bulk(lambda key: InsertOne({"_id": key + 3})),
     "upserts": write_in_bulk(lambda key: UpdateOne({"_id": key}, {"$inc": {"n": 1}}, upsert=True)),
     "deletes": write_in_bulk(lambda key: DeleteOne({"_id": key})),
     "update_paths": update_all({"$set": PATHS}),
     "projection_paths": find_all({}, PATHS),
+}.items():
+    add_request("statements", name, SHORT, send)
+for name, send in {
     "key_list": find_all({"_id": LONG_LIST}),
     "index_list": find_all({"n": LONG_LIST}),
     "update_by_key_list": update_all({"$inc": {"m": 1}}, {"_id": LONG_LIST}),
     "delete_by_index_list": delete_all({"n": LONG_LIST}),
     "branches": find_all({"$or": [{"n": key, "m": key} for key in range(100_000)]}),
+}.items():
+    add_request("filters", name, SHORT, send)
+for name, send in {
     "stages": aggregate_all(*[{"$set": {"n": {"$add": ["$n", 1]}}}] * 1000),
     "unions": aggregate_all(*[{"$unionWith": "items"}] * 1000),
+    "nested_unions": aggregate_all(*NESTED_UNIONS, {"$count": "n"}),
 }.items():
-    add_request("statements", name, SHORT, send)
+    add_request("pipelines", name, SHORT, send)
 
 JOIN = {"from": "items", "as": "rows"}
 GRAPH = {**JOIN, "startWith": "$n", "connectFromField": "n", "connectToField": "n"}
