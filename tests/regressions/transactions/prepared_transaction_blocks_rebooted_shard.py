@@ -3,19 +3,24 @@
 Trigger: the coordinator shard0 goes down during a commit, so shard1 keeps one document of `stock`
 locked. An index build on `stock` waits for that lock. Then shard1 reboots on intact disks. Its
 repair includes the index, and waits too, so it serves no collection until shard0 returns.
+With --count or --follower, the read is a count without a filter, or goes to a follower.
 --control takes shard0 down before the commit.
 """
 
 import contextlib
 import signal
+import sys
 import threading
 import time
 
 from deployment import Deployment
 from harness import IS_CONTROL, run_case, wait_until
 from pymongo.errors import PyMongoError
+from pymongo.read_preferences import Primary, Secondary
 
 RESUMPTION_TIMEOUT_S = 20
+READ_COMMAND = "count" if "--count" in sys.argv else "find"
+READ_PREFERENCE = Secondary() if "--follower" in sys.argv else Primary()
 
 
 def check_rebooted_shard():
@@ -42,7 +47,13 @@ def check_rebooted_shard():
             return any(transaction["state"] == "prepared" for transaction in transactions)
 
         def read_parcel():
-            return database.command("find", "parcels", maxTimeMS=1000, check=False)
+            return database.command(
+                READ_COMMAND,
+                "parcels",
+                read_preference=READ_PREFERENCE,
+                maxTimeMS=1000,
+                check=False,
+            )
 
         # Without its followers, the coordinator cannot commit the decision.
         for follower in followers:
@@ -62,6 +73,9 @@ def check_rebooted_shard():
         for member in deployment.sets["shard1"]:
             member.start()
         deployment.wait_for_members("shard1")
+        if "--follower" in sys.argv:
+            # A follower can still serve a read just after the election.
+            time.sleep(2)
         deadline = time.monotonic() + RESUMPTION_TIMEOUT_S
         while not (reply := read_parcel())["ok"] and time.monotonic() < deadline:
             time.sleep(0.1)
