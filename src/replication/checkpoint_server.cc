@@ -177,8 +177,15 @@ Task<> CheckpointServer::run_session(std::uint64_t checkpoint_id) {
   session.checkpoint = co_await context_.store.create_checkpoint();
   session.last_use_time = runtime.get_monotonic_time();
   sessions_changed_.notify_all();
-  if (!session.checkpoint->ok()) session.pinned_index.reset();
-  if (session.checkpoint->ok()) {
+  if (!session.checkpoint->ok()) {
+    session.pinned_index.reset();
+    // An open file stays readable without its name, so no read reports that it is missing.
+    const ErrorCode code = session.checkpoint->error().code;
+    if ((code == ErrorCode::not_found || code == ErrorCode::corruption) &&
+        context_.store.find_damage() == nullptr) {
+      context_.store.request_scrub();
+    }
+  } else {
     const Status removed = co_await remove_files_after_use(session);
     if (!removed.ok()) {
       WAYBILL_LOG(runtime, warning, "checkpoint_removal_failed", "{}", removed.error().message);

@@ -55,7 +55,7 @@ rpc::Peer Rebuild::choose_source() {
       others.push_back(to_peer(member));
     }
   }
-  if (std::exchange(damaged_source_, {}) != primary_ || others.empty()) return primary_;
+  if (std::exchange(failed_source_, {}) != primary_ || others.empty()) return primary_;
   return others[context_.runtime.generate_random_below(others.size())];
 }
 
@@ -125,7 +125,7 @@ Task<> Rebuild::run_attempt(Task<Status> attempt) {
   } else {
     WAYBILL_LOG(runtime, warning, "rebuild_failed", "{}", status.error().to_string());
     const bool was_damaged = status.error().code == ErrorCode::corruption;
-    if (was_damaged) damaged_source_ = source_;
+    if (was_damaged || status.error().code == ErrorCode::io_error) failed_source_ = source_;
     if (was_damaged) WAYBILL_PROBE(runtime, "damaged_checkpoint_refused");
     co_await copy_->release_checkpoint(was_damaged);
     if (!is_repair_) co_await sleep_for(runtime, context_.options.election_timeout);

@@ -66,8 +66,8 @@ class Rebuild {
   // Its own connection keeps chunks from delaying pulls and votes.
   rpc::Client bulk_client_;
   rpc::Peer primary_;
-  // Of the last attempt, if its copy was damaged.
-  rpc::Peer damaged_source_;
+  // Of the last attempt, if its copy was damaged or a disk failed.
+  rpc::Peer failed_source_;
   rpc::Peer source_;
   std::optional<CheckpointCopy> copy_;
   std::optional<EntryId> replicated_entry_;

@@ -119,6 +119,8 @@ struct EngineStatistics {
   bool is_requested_compaction_pending = false;
   // An operator has asked for a full compaction since the last call.
   bool has_operator_request = false;
+  // Of files that only earlier snapshots use. `file_bytes` omits them.
+  std::uint64_t retired_bytes = 0;
 };
 
 class Engine {

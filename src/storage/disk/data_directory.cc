@@ -1,5 +1,6 @@
 #include "storage/disk/data_directory.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/numbers.h>
 
 #include <algorithm>
@@ -159,6 +160,10 @@ Result<Checkpoint> DataDirectory::create_checkpoint(Engine& engine) {
   Checkpoint checkpoint;
   checkpoint.directory = fmt::format("{}/checkpoints/{}", path_, ++checkpoint_count_);
   RETURN_IF_ERROR(file_system_.create_directories(path_ + "/checkpoints"));
+  // Links would keep the space of removed data. The next open repeats a failed removal.
+  absl::Cleanup remove_files = [this, directory = checkpoint.directory] {
+    std::ignore = file_system_.remove_path(directory);
+  };
   RETURN_IF_ERROR(engine.create_checkpoint(checkpoint.directory));
   ASSIGN_OR_RETURN(const auto names, file_system_.list_directory(checkpoint.directory));
   for (const std::string& name : names) {
@@ -167,6 +172,7 @@ Result<Checkpoint> DataDirectory::create_checkpoint(Engine& engine) {
     ASSIGN_OR_RETURN(const std::uint64_t size, file->get_size());
     checkpoint.files.push_back({name, size});
   }
+  std::move(remove_files).Cancel();
   return checkpoint;
 }
 

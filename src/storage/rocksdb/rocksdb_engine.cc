@@ -416,8 +416,8 @@ class RocksDbEngine final : public Engine {
   }
 
  private:
-  // A table file that does not open fails only the reads of its key range, each of which tries it
-  // again. The other keys stay readable for a merge with the peers' states.
+  // A table file below level 0 that does not open fails only the reads of its key range, each of
+  // which tries it again. The other keys stay readable for a merge with the peers' states.
   Status open_database(rocksdb::Options options, const std::string& directory) {
     rocksdb::DB* database = nullptr;
     Status opened = convert_status(rocksdb::DB::Open(options, directory, &database));
@@ -428,7 +428,7 @@ class RocksDbEngine final : public Engine {
       opened = convert_status(rocksdb::DB::Open(options, directory, &database));
     }
     database_.reset(database);
-    return opened;
+    return opened.ok() && !options.paranoid_checks ? open_level0_files(*database_) : opened;
   }
 
   // Without a snapshot, RocksDB 7.8 may give the file an old sequence number, and a compaction then

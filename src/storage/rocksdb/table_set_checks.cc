@@ -260,6 +260,21 @@ Status check_manifest_is_current(const rocksdb::Options& engine_options,
   return inspect_database(engine_options, directory, compare_names);
 }
 
+Status open_level0_files(rocksdb::DB& database) {
+  std::vector<rocksdb::LiveFileMetaData> files;
+  database.GetLiveFilesMetaData(&files);
+  std::string largest_key;
+  for (const rocksdb::LiveFileMetaData& file : files) {
+    largest_key = std::max(largest_key, file.largestkey);
+  }
+  rocksdb::ReadOptions options;
+  options.ignore_range_deletions = true;
+  // An iterator opens every file of level 0, and a deeper one only for a key within its range.
+  const std::unique_ptr<rocksdb::Iterator> iterator(database.NewIterator(options));
+  iterator->Seek(largest_key + '\0');
+  return convert_status(iterator->status());
+}
+
 Status verify_key_ranges(rocksdb::DB& database) {
   std::vector<rocksdb::LiveFileMetaData> files;
   database.GetLiveFilesMetaData(&files);

@@ -29,6 +29,11 @@ Status truncate_torn_manifest_end(const rocksdb::Options& engine_options,
 Status check_manifest_is_current(const rocksdb::Options& engine_options,
                                  const std::string& directory);
 
+// Opens the table files of level 0 for good. Call it before the first scan of a database that was
+// opened without paranoid_checks: RocksDB 7.8 frees the range tombstones of the preceding file
+// twice if an iterator cannot open one of them.
+Status open_level0_files(rocksdb::DB& database);
+
 // Verifies that each ingested file's keys lie within its recorded range. Commit 69cc460 recorded a
 // wrong range after a failed read. A file that cannot be read passes: reads report that.
 Status verify_key_ranges(rocksdb::DB& database);

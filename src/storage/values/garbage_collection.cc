@@ -59,12 +59,12 @@ Result<std::optional<std::uint64_t>> ValueFileEngine::remove_retired_file() {
 Status ValueFileEngine::start_relocation(SpacePressure pressure) {
   if (const std::scoped_lock lock(mutex_); relocation_ || !has_enabled_files()) return {};
   ASSIGN_OR_RETURN(const std::uint64_t usable_bytes, directory_.measure_usable_bytes());
-  const bool is_disk_full = pressure == SpacePressure::full;
   const std::scoped_lock lock(mutex_);
-  // While an old snapshot keeps the last victims, more copies would only take space.
-  const bool may_copy = !is_disk_full || retired_files_.empty();
+  // Copies from a file that an old snapshot keeps would only take space.
+  const FileNumber last_pinned_number =
+      pressure == SpacePressure::full ? find_last_pinned_number() : 0;
   auto [victims, tier] =
-      estimator_.choose_victims(pressure, may_copy ? usable_bytes / usable_space_divisor : 0);
+      estimator_.choose_victims(pressure, usable_bytes / usable_space_divisor, last_pinned_number);
   // The estimator knows the files of a write before state_ does.
   std::erase_if(victims,
                 [&](FileNumber number) { return !state_->catalog.files.contains(number); });
@@ -81,6 +81,22 @@ Status ValueFileEngine::start_relocation(SpacePressure pressure) {
     relocation_ = std::make_unique<Relocation>(directory_, conversion_.cursor);
   }
   return {};
+}
+
+void ValueFileEngine::record_earlier_state(bool commits_collection) {
+  std::erase_if(earlier_states_, [](const auto& earlier) { return earlier.state.expired(); });
+  const auto& files = state_->catalog.files;
+  earlier_states_.push_back({state_, files.empty() ? 0 : files.rbegin()->first});
+  for (EarlierState& earlier : earlier_states_) earlier.precedes_collection |= commits_collection;
+}
+
+FileNumber ValueFileEngine::find_last_pinned_number() const {
+  FileNumber number = 0;
+  for (const EarlierState& earlier : earlier_states_) {
+    if (earlier.precedes_collection && !earlier.state.expired())
+      number = std::max(number, earlier.last_file_number);
+  }
+  return number;
 }
 
 Result<std::uint64_t> ValueFileEngine::advance_relocation(Relocation& relocation) {

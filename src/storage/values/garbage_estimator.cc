@@ -12,6 +12,8 @@ namespace {
 // Of the files' bytes. See journal/value_files.md.
 constexpr double max_garbage_share = 0.25;
 constexpr double max_full_disk_garbage_share = 0.01;
+// That share of a large store exceeds the growth at which DiskSpace refuses updates.
+constexpr double max_full_disk_garbage_bytes = gibibyte;
 // Removed ranges are freed at this share, because the garbage of a store with few updates would
 // never grow further. That collects every file in which they have half of it.
 constexpr double max_range_garbage_share = 0.05;
@@ -138,9 +140,12 @@ double GarbageEstimator::measure_excess(bool is_disk_full,
     file_bytes += is_excluded ? file.live_bytes : file.file_bytes;
     garbage_bytes += is_excluded ? 0 : file.get_garbage_bytes();
   }
-  const double share = is_disk_full ? max_full_disk_garbage_share : max_garbage_share;
+  const double limit_bytes =
+      is_disk_full
+          ? std::min(max_full_disk_garbage_share * double(file_bytes), max_full_disk_garbage_bytes)
+          : max_garbage_share * double(file_bytes);
   const std::uint64_t min_garbage_bytes = options_.max_file_bytes / min_garbage_divisor;
-  return double(garbage_bytes) - std::max(share * double(file_bytes), double(min_garbage_bytes));
+  return double(garbage_bytes) - std::max(limit_bytes, double(min_garbage_bytes));
 }
 
 bool GarbageEstimator::has_backlog(std::span<const FileNumber> victims) const {
@@ -155,9 +160,11 @@ bool GarbageEstimator::is_small(const Usage& file) const {
 }
 
 GarbageEstimator::Victims GarbageEstimator::choose_victims(SpacePressure pressure,
-                                                           std::uint64_t max_copied_bytes) {
+                                                           std::uint64_t max_copied_bytes,
+                                                           FileNumber last_pinned_number) {
   Candidates files;
   for (const Usage& file : files_ | std::views::values) {
+    if (file.id.number <= last_pinned_number && file.live_bytes > 0) continue;
     if (file.retry_time <= time_ && file.live_bytes <= max_copied_bytes) files.push_back(&file);
   }
   if (files.empty()) return {};

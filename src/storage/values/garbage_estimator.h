@@ -42,8 +42,9 @@ class GarbageEstimator {
   void advance_time() { ++time_; }
 
   // Returns the files that should be collected together now, if any. Their live bytes are at most
-  // `max_copied_bytes`.
-  Victims choose_victims(SpacePressure pressure, std::uint64_t max_copied_bytes);
+  // `max_copied_bytes`, and zero in the files up to `last_pinned_number`.
+  Victims choose_victims(SpacePressure pressure, std::uint64_t max_copied_bytes,
+                         FileNumber last_pinned_number);
   // True if more garbage waits to be collected after `victims`.
   bool has_backlog(std::span<const FileNumber> victims) const;
 

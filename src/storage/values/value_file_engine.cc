@@ -360,6 +360,7 @@ void ValueFileEngine::publish_commit(const EngineBatch& batch) {
   std::unique_ptr<Relocation> committed;
   commit_.reset();
   const std::scoped_lock lock(mutex_);
+  record_earlier_state(relocation_phase_ == RelocationPhase::committing);
   if (relocation_phase_ == RelocationPhase::committing) {
     committed = std::move(relocation_);
     relocation_phase_ = RelocationPhase::running;
@@ -418,6 +419,7 @@ EngineStatistics ValueFileEngine::run_maintenance(bool is_disk_full) {
   }
   estimator_.advance_time();
   statistics.file_bytes += state_->catalog.sum_file_bytes();
+  for (const auto& file : retired_files_) statistics.retired_bytes += file->file_bytes;
   return statistics;
 }
 

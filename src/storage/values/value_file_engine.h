@@ -87,6 +87,12 @@ class ValueFileEngine final : public Engine {
  private:
   class Commit;
   enum class RelocationPhase : std::uint8_t { running, finished, committing };
+  struct EarlierState {
+    std::weak_ptr<const ValueState> state;
+    FileNumber last_file_number = 0;
+    // While it lives, it keeps the victims of that collection on the disk.
+    bool precedes_collection = false;
+  };
 
   ValueFileEngine(FileSystem& file_system, const std::string& directory,
                   const EngineResources& resources, const ValueFileOptions& options);
@@ -106,8 +112,12 @@ class ValueFileEngine final : public Engine {
   Status start_relocation(SpacePressure pressure);
   Result<std::uint64_t> advance_relocation(Relocation& relocation);
   void abandon_relocation(bool blames_victims);
-  // Requires mutex_.
+  // These three require mutex_.
   CollectionStep::Next choose_next_step(SpacePressure pressure) const;
+  // Call it before state_ is replaced.
+  void record_earlier_state(bool commits_collection);
+  // Returns the last file of the snapshots that have outlived a collection, or zero.
+  FileNumber find_last_pinned_number() const;
 
   ValueDirectory directory_;
   std::unique_ptr<Engine> key_engine_;
@@ -142,6 +152,7 @@ class ValueFileEngine final : public Engine {
   std::string compacted_end_;
   // Files that state_ no longer lists, but that are still on the disk.
   std::vector<std::shared_ptr<const ValueFile>> retired_files_;
+  std::vector<EarlierState> earlier_states_;
   std::uint64_t relocated_bytes_ = 0;
   std::uint64_t collected_file_count_ = 0;
 
