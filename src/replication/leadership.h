@@ -61,7 +61,9 @@ class Leadership : public std::enable_shared_from_this<Leadership> {
   MaintenancePacer& get_maintenance_pacer() { return maintenance_pacer_; }
 
   bool has_capacity() const;
-  bool has_ample_space() const { return space_admission_.has_ample_space(); }
+  Status check_free_space(storage::SpaceShortage shortage) const {
+    return space_admission_.check_free_space(shortage);
+  }
   Task<Status> wait_for_capacity(MonotonicTime deadline);
   // Fails with not_primary or timeout, both with outcome_unknown.
   PrimaryWait wait_for_commit(LogIndex index, MonotonicTime deadline);

@@ -63,6 +63,7 @@ void LocalMember::complete_local_state(LocalState& local) const {
   local.is_halted = applier_.find_failure() != nullptr || lacks_space_to_recover();
   local.stall = measure_stall();
   local.log_limit_bytes = context_.store.get_ballast()->find_log_limit();
+  local.space_shortage = to_underlying(context_.store.get_space_shortage());
   if (!leadership_) return;
   local.request_time =
       std::max(leadership_->get_request_time(), context_.server.get_fragment_time());

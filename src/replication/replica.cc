@@ -99,8 +99,8 @@ HybridTime Replica::fix_next_entry_time() {
   return member_->get_leadership()->fix_next_entry_time();
 }
 
-bool Replica::has_ample_space() const {
-  return !is_primary() || member_->get_leadership()->has_ample_space();
+Status Replica::check_free_space(storage::SpaceShortage shortage) const {
+  return is_primary() ? member_->get_leadership()->check_free_space(shortage) : Status();
 }
 
 bool Replica::has_capacity() const {

@@ -13,6 +13,7 @@
 #include "replication/primary_wait.h"
 #include "replication/state_machine.h"
 #include "rpc/server.h"
+#include "storage/disk/space_shortage.h"
 
 namespace waybill::storage {
 class Store;
@@ -87,10 +88,11 @@ class Replica {
 
   // False while too many entries are pending. Advisory: append_entry still succeeds.
   bool has_capacity() const;
-  // False on a primary whose every quorum has a member with a nearly exhausted disk.
-  bool has_ample_space() const;
   // Fails with `overloaded` at `deadline`, or with not_primary.
   Task<Status> wait_for_capacity(MonotonicTime deadline);
+  // Fails with out_of_disk_space on a primary that has at least that shortage, or whose every
+  // quorum has such a member. Call it before a change that does not serve to free space.
+  Status check_free_space(storage::SpaceShortage shortage = storage::SpaceShortage::inserts) const;
 
   // For work of class maintenance that appends entries or sends data; they do nothing for another
   // class or on a follower. See MaintenancePacer.

@@ -8,6 +8,7 @@ namespace {
 // Each snapshot pins memory and obsolete files.
 constexpr std::size_t max_hold_count = 4;
 constexpr Duration max_hold_duration = 10min;
+constexpr Duration space_check_interval = 100ms;
 
 }  // namespace
 
@@ -67,7 +68,15 @@ void SnapshotHolder::remove_unused_holds() {
 Task<> SnapshotHolder::expire_holds() {
   while (true) {
     const MonotonicTime now = context_.runtime.get_monotonic_time();
-    MonotonicTime next_deadline = no_deadline;
+    // The primary refuses updates only for a quorum's disks. A backup continues on those members.
+    if (!holds_.empty() &&
+        context_.store.get_space_shortage() >= storage::SpaceShortage::snapshots) {
+      WAYBILL_LOG(context_.runtime, warning, "snapshots_released",
+                  "the disk has no space for the replaced data that {} snapshots keep",
+                  holds_.size());
+      release_all();
+    }
+    MonotonicTime next_deadline = holds_.empty() ? no_deadline : now + space_check_interval;
     for (auto& [time, hold] : holds_) {
       std::erase_if(hold.deadlines, [now](const auto& entry) { return entry.second <= now; });
       for (const auto& [name, deadline] : hold.deadlines) {

@@ -117,8 +117,6 @@ struct EngineStatistics {
   std::uint64_t level0_file_count = 0;
   std::uint64_t pending_compaction_bytes = 0;
   bool is_requested_compaction_pending = false;
-  // An operator has asked for a full compaction since the last call.
-  bool has_operator_request = false;
   // Of files that only earlier snapshots use. `file_bytes` omits them.
   std::uint64_t retired_bytes = 0;
 };
@@ -144,6 +142,8 @@ class Engine {
   // Frees the space of the overwritten values in `range` in the background. Requires that the last
   // run_maintenance found no such request pending. Does not block.
   virtual void request_compaction(KeyRange /*range*/) {}
+  // Rewrites every file in the background. For the thread of run_maintenance.
+  virtual void request_full_compaction() {}
   // Returns the damage, if any, that background work has found since the last call. Does not block.
   virtual Status take_background_damage() { return {}; }
   // Memory beyond the `cache_bytes` of EngineResources, for data that cannot be evicted. Does not

@@ -145,6 +145,7 @@ FollowerReport Core::make_report() const {
   report.set_disk_epoch(disk_.epoch);
   report.set_peak_stall_ns(get_peak_stall().count());
   if (local_.log_limit_bytes) report.set_log_limit_bytes(*local_.log_limit_bytes);
+  report.set_space_shortage(local_.space_shortage);
   const Follower* follower = find_follower_role();
   if (follower == nullptr) return report;
   report.set_durable_index(get_acknowledged_index(*follower));

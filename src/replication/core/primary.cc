@@ -228,12 +228,14 @@ FollowerProgress* Core::record_report(const FollowerReport& report) {
   follower->peak_stall = Duration(report.peak_stall_ns());
   follower->log_limit_bytes =
       report.has_log_limit_bytes() ? std::optional(report.log_limit_bytes()) : std::nullopt;
+  follower->space_shortage = report.space_shortage();
   const Duration client_cut(report.client_cut_ns());
   if (std::exchange(follower->client_cut, client_cut) != client_cut)
     follower->complaint_time = local_.now;
   follower->silent_since = no_deadline;
   // Refused writes resume only after a report of free space.
-  if (follower->client_cut > Duration::zero() || follower->log_limit_bytes == 0) {
+  if (follower->client_cut > Duration::zero() || follower->log_limit_bytes == 0 ||
+      follower->space_shortage != 0) {
     record_activity(*primary);
   }
   record_stream_state(*follower, report);

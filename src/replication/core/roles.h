@@ -75,6 +75,7 @@ struct FollowerProgress {
   LogIndex reported_witnessed_index = 0;
   Duration peak_stall{};
   std::optional<std::uint64_t> log_limit_bytes;
+  std::uint32_t space_shortage = 0;
   Duration client_cut{};
   // When client_cut last changed.
   MonotonicTime complaint_time;

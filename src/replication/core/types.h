@@ -78,6 +78,8 @@ struct LocalState {
   Duration stall{};
   // See storage::Ballast::find_log_limit.
   std::optional<std::uint64_t> log_limit_bytes;
+  // A storage::SpaceShortage.
+  std::uint32_t space_shortage = 0;
   // Leadership::get_request_time, or when a fragment of a large request has arrived since.
   MonotonicTime request_time;
   // The callers whose requests still arrive. Counted only while a follower reports a complaint.

@@ -26,13 +26,26 @@ bool SpaceAdmission::has_limited_voter() const {
          std::ranges::any_of(core_.find_primary_role()->followers, is_limited);
 }
 
-bool SpaceAdmission::has_ample_space() const {
-  if (!has_limited_voter()) return true;
-  return is_quorum(core_.get_members(), [&](const std::string& name) {
+Status SpaceAdmission::check_free_space(storage::SpaceShortage shortage) const {
+  RETURN_IF_ERROR(context_.store.check_free_space(shortage));
+  // Only the log's limit shows an exceeded quota, or the full disk of a member of release 0.3.0.
+  const bool needs_unlimited_log = shortage == storage::SpaceShortage::inserts;
+  const auto lacks_space = [&](const FollowerProgress& follower) {
+    return (follower.space_shortage >= to_underlying(shortage) ||
+            (needs_unlimited_log && follower.log_limit_bytes)) &&
+           follower.is_voter && core_.is_available(follower);
+  };
+  if (std::ranges::none_of(core_.find_primary_role()->followers, lacks_space)) return {};
+  const auto has_space = [&](const std::string& name) {
     const FollowerProgress* follower = core_.find_progress(name);
-    if (follower == nullptr) return !context_.store.get_ballast()->find_log_limit();
-    return core_.is_available(*follower) && !follower->log_limit_bytes;
-  });
+    if (follower != nullptr) return core_.is_available(*follower) && !lacks_space(*follower);
+    return !needs_unlimited_log || !context_.store.get_ballast()->find_log_limit();
+  };
+  if (is_quorum(core_.get_members(), has_space)) return {};
+  return make_error(ErrorCode::out_of_disk_space,
+                    "no majority of replica set {} has its reserve of disk space; delete, drop or "
+                    "move data, or enlarge the disks",
+                    core_.get_members().name());
 }
 
 bool SpaceAdmission::has_quorum(LogIndex index) const {

@@ -25,8 +25,8 @@ class SpaceAdmission {
   bool can_append() const { return has_quorum(log_.get_last_index()); }
   // True while no quorum has disk space for an entry after the committed ones.
   bool is_exhausted() const { return !has_quorum(core_.get_commit_index()); }
-  // False if every quorum has a member that limits its log for lack of space.
-  bool has_ample_space() const;
+  // See Replica::check_free_space.
+  Status check_free_space(storage::SpaceShortage shortage) const;
   // Zero unless is_exhausted().
   Duration get_exhausted_duration() const;
 

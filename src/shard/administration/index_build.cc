@@ -216,7 +216,7 @@ class IndexBuild {
         CO_RETURN_IF_ERROR(co_await write_batch_.run_step(checkpoint));
         checkpoint_count = document_count;
       }
-      CO_RETURN_IF_ERROR(context_.store.check_free_space());
+      CO_RETURN_IF_ERROR(context_.replica.check_free_space());
       MatchBatch batch(consume);
       CO_RETURN_IF_ERROR(co_await read_batch(cursor, batch, collector));
       CO_RETURN_IF_ERROR(co_await log_batch(indexes, batch, *collector));

@@ -162,7 +162,7 @@ Task<Status> Recipient::copy_range(WriteBatch& write_batch, std::uint64_t migrat
         chunk.holds_changes() ? pipeline.finish_loads()
                               : pipeline.add_documents(writer.extract_documents(document_prefix))));
     if (writer.is_complete()) continue;
-    CO_RETURN_IF_ERROR(context_.store.check_free_space());
+    CO_RETURN_IF_ERROR(context_.replica.check_free_space());
     co_await context_.store.get_io_budget().acquire_bytes(storage::IoConsumer::migration,
                                                           chunk_bytes);
     CO_RETURN_IF_ERROR(co_await append_items(write_batch, migration_id, writer, Urgency::batched));

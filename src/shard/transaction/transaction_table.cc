@@ -132,13 +132,8 @@ Status TransactionTable::add_write(Transaction& transaction, WriteSet::Write wri
 
 Status TransactionTable::check_decision_space() const {
   // An entry also has change records and index entries.
-  if (2 * byte_count_ <= reserved_decision_bytes) return {};
-  RETURN_IF_ERROR(context_.store.check_free_space());
-  if (context_.replica.has_ample_space()) return {};
-  return make_error(ErrorCode::out_of_disk_space,
-                    "a majority of {} lacks the disk space for transactions that write more than "
-                    "{} bytes",
-                    context_.replica.get_replica_set().name(), reserved_decision_bytes / 2);
+  return 2 * byte_count_ <= reserved_decision_bytes ? Status()
+                                                    : context_.replica.check_free_space();
 }
 
 void TransactionTable::discard_writes(Transaction& transaction) {

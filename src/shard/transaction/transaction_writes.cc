@@ -294,8 +294,7 @@ Task<Status> StatementWriter::apply_write(PlannedWrite& write, int index) {
                                          std::array{DocumentView(*new_document).get("_id")});
     }
   }
-  if (get_document_bytes(new_document) > get_document_bytes(write.old_document))
-    CO_RETURN_IF_ERROR(context_.store.check_free_space());
+  CO_RETURN_IF_ERROR(check_write_space(context_, write.old_document, new_document));
   WriteSet::Write change{schema.make_document_key(write.key),
                          write.old_document,
                          new_document,

@@ -169,7 +169,7 @@ Task<Status> load_documents(LogContext& context, const LoadTarget& target, Items
     ASSIGN_OR_RETURN(collection, target.find_collection());
     // A deferred follower would get 20 ms of the load in one long turn.
     context.replica.suspend_deferral();
-    return context.store.check_free_space();
+    return context.replica.check_free_space();
   };
   for (LoadPart& part : plan.parts) {
     const WriteBatch::Step step = [&]() -> Status {

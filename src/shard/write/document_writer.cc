@@ -135,11 +135,8 @@ Status accept_write(WriteBatch& write_batch, const Collection& collection, const
     RETURN_IF_ERROR(check_absent(write_batch, schema, change.key, change.new_document));
     RETURN_IF_ERROR(Status(write.plan_status));
   }
-  const bool is_growing =
-      change.new_document &&
-      (!change.old_document || change.new_document->size() > change.old_document->size());
-  if (is_growing && input.rules.put_kind == MutationKind::put) {
-    RETURN_IF_ERROR(write_batch.get_context().store.check_free_space());
+  if (input.rules.put_kind == MutationKind::put) {
+    RETURN_IF_ERROR(check_write_space(context, change.old_document, change.new_document));
   }
   RETURN_IF_ERROR(check_unique_keys(write_batch, schema, collection.owned, change, write.plan));
   log_validation_warning(write_batch.get_context().runtime, write.plan);
@@ -471,6 +468,14 @@ Status DocumentWriter::stage_change(WriteBatch& write_batch, const Collection& c
   RETURN_IF_ERROR(stage_write(state_, write_batch, collection,
                               {collection.schema, std::move(change), nullptr, std::move(rules)}));
   return {};
+}
+
+Status check_write_space(const LogContext& context, const storage::Value& old_document,
+                         const storage::Value& new_document) {
+  if (!new_document) return {};
+  const bool is_growing = !old_document || new_document->size() > old_document->size();
+  return context.replica.check_free_space(is_growing ? storage::SpaceShortage::inserts
+                                                     : storage::SpaceShortage::updates);
 }
 
 }  // namespace waybill::shard

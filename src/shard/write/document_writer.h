@@ -75,4 +75,9 @@ class DocumentWriter {
   LoadDictionaries load_dictionaries_;
 };
 
+// Fails with out_of_disk_space if the disks have no space for a client's change of a document. Null
+// is an absent one.
+Status check_write_space(const LogContext& context, const storage::Value& old_document,
+                         const storage::Value& new_document);
+
 }  // namespace waybill::shard

@@ -15,6 +15,11 @@ constexpr std::uint64_t max_ballast_bytes = max_reserve_bytes / 8;
 constexpr Duration measurement_interval = 1s;
 // Writes that wait for the ballast resume after a measurement.
 constexpr Duration exhausted_measurement_interval = 100ms;
+// Less growth refuses nothing, because too little of it may be garbage to start a collection.
+constexpr std::uint64_t min_growth_bytes = Ballast::min_bytes;
+// A write-back on a full disk takes this part of the usable space, so that the files that start a
+// compaction take no more than half.
+constexpr std::uint64_t write_back_divisor = 16;
 
 // A compaction of a small store rewrites all of it.
 std::uint64_t choose_reserve_bytes(std::uint64_t store_bytes) {
@@ -51,11 +56,11 @@ Gauge& get_space_wait_gauge(Runtime& runtime, std::string_view writer) {
 }
 
 DiskSpace::DiskSpace(Runtime& runtime, std::string directory, std::shared_ptr<Ballast> ballast,
-                     SizeSource get_store_bytes, std::function<void()> handle_full)
+                     SizeSource get_store_size, FullHandler handle_full)
     : runtime_(runtime),
       directory_(std::move(directory)),
       ballast_(std::move(ballast)),
-      get_store_bytes_(std::move(get_store_bytes)),
+      get_store_size_(std::move(get_store_size)),
       handle_full_(std::move(handle_full)),
       reserve_bytes_(choose_reserve_bytes(0)),
       measurement_due_(runtime),
@@ -75,12 +80,28 @@ DiskSpace::DiskSpace(Runtime& runtime, std::string directory, std::shared_ptr<Ba
   tasks_.spawn(run_measurements());
 }
 
-Status DiskSpace::check_free_space() const {
-  if (!is_full()) return {};
-  return make_error(ErrorCode::out_of_disk_space,
-                    "the disk of {} has {} MiB free, below its reserve of {} MiB; delete, drop or "
-                    "move data, or enlarge the disk",
-                    directory_, *free_bytes_ / mebibyte, reserve_bytes_ / mebibyte);
+Status DiskSpace::check_free_space(SpaceShortage shortage) const {
+  if (get_shortage() < shortage) return {};
+  return make_error(
+      ErrorCode::out_of_disk_space,
+      "the disk of {} has {} MiB free, below its reserve of {} MiB{}; delete, drop or "
+      "move data, or enlarge the disk",
+      directory_, *free_bytes_ / mebibyte, reserve_bytes_ / mebibyte,
+      shortage < SpaceShortage::updates ? "" : ", and updates have used their share of it");
+}
+
+void DiskSpace::limit_growth(const StoreSize& size, std::uint64_t usable_bytes) {
+  const std::uint64_t used_bytes = size.file_bytes + size.unwritten_bytes + size.retired_bytes;
+  min_used_bytes_ = std::min(min_used_bytes_, used_bytes);
+  const std::uint64_t growth_bytes = used_bytes - min_used_bytes_;
+  const std::uint64_t remaining_bytes =
+      std::max(usable_bytes - std::min(usable_bytes, size.unwritten_bytes), min_growth_bytes);
+  growth_shortage_ = growth_bytes > 3 * remaining_bytes ? SpaceShortage::snapshots
+                     : growth_bytes > remaining_bytes   ? SpaceShortage::updates
+                                                        : SpaceShortage::none;
+  handle_full_(growth_shortage_ != SpaceShortage::none ||
+               size.unwritten_bytes >
+                   std::max(usable_bytes / write_back_divisor, min_growth_bytes / 2));
 }
 
 void DiskSpace::record_write(std::uint64_t byte_count) {
@@ -92,7 +113,8 @@ Task<> DiskSpace::run_measurements() {
   Gauge& space_wait = get_space_wait_gauge(runtime_, "new_entry");
   while (true) {
     written_bytes_ = 0;
-    const std::uint64_t store_bytes = get_store_bytes_();
+    const StoreSize size = get_store_size_();
+    const std::uint64_t store_bytes = size.file_bytes + size.unwritten_bytes;
     const Result<Measurement> measurement = co_await run_in_background(
         runtime_, ThreadPool::maintenance,
         [ballast = ballast_, store_bytes] { return measure_disk(*ballast, store_bytes); });
@@ -108,9 +130,14 @@ Task<> DiskSpace::run_measurements() {
       ballast_gauge_.set_value(double(measurement->ballast_bytes));
       full_gauge_.set_value(is_full() ? 1 : 0);
       if (is_full() && !was_full) {
-        WAYBILL_LOG(runtime_, error, "disk_full", "{}", check_free_space().error().message);
+        WAYBILL_LOG(runtime_, error, "disk_full", "{}",
+                    check_free_space(SpaceShortage::inserts).error().message);
       }
-      if (is_full()) handle_full_();
+      if (is_full()) {
+        limit_growth(get_store_size_(), *free_bytes_ + measurement->ballast_bytes);
+      } else {
+        reset_growth();
+      }
     }
     const std::optional<std::uint64_t> log_limit = ballast_->find_log_limit();
     space_wait.set_value(log_limit == 0 ? 1 : 0);

@@ -386,7 +386,7 @@ class RocksDbEngine final : public Engine {
         statistics.file_bytes < policy_.ballast->measure_file() / ballast_share_divisor;
     limit_trash();
     error_listener_->resume_deletions(*database_);
-    statistics.has_operator_request = reclaimer_->reclaim_space(is_disk_full);
+    reclaimer_->reclaim_space(is_disk_full);
     statistics.is_requested_compaction_pending = reclaimer_->has_request();
     choose_lookup_mode();
     is_bulk_ = is_bulk_ && statistics.pending_compaction_bytes > 0;
@@ -398,6 +398,8 @@ class RocksDbEngine final : public Engine {
   void request_compaction(KeyRange range) override {
     reclaimer_->request_compaction(std::move(range));
   }
+
+  void request_full_compaction() override { reclaimer_->request_full_compaction(); }
 
   Status verify_file_list() override { return verify_manifest_records(*database_); }
 

@@ -1,9 +1,9 @@
 #include "storage/rocksdb/space_reclaimer.h"
 
 #include <rocksdb/convenience.h>
-#include <unistd.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/bytes.h"
 #include "base/time.h"
@@ -73,20 +73,17 @@ struct SpaceReclaimer::Inventory {
   std::uint64_t removed_key_count = 0;
 };
 
-bool SpaceReclaimer::reclaim_space(bool is_disk_full) {
-  if (has_busy_thread_ || is_cancelled_) return false;
+void SpaceReclaimer::reclaim_space(bool is_disk_full) {
+  if (has_busy_thread_ || is_cancelled_) return;
   Inventory inventory = list_tombstones();
   std::vector<KeyRange> ranges = select_ranges(inventory, is_disk_full);
-  // An operator requests a full compaction by creating this file.
-  const bool has_operator_request = unlink((database_.GetName() + "/../compact").c_str()) == 0;
-  if (has_operator_request) ranges = {{}};
+  if (std::exchange(is_full_compaction_requested_, false)) ranges = {{}};
   if (ranges.empty() && is_request_due()) {
     start_thread([this] { run_request(); });
   } else if (!ranges.empty() || is_sampling_due(inventory, is_disk_full)) {
     start_thread([this, inventory = std::move(inventory), ranges = std::move(ranges),
                   is_disk_full] { free_removed_data(inventory, ranges, is_disk_full); });
   }
-  return has_operator_request;
 }
 
 void SpaceReclaimer::request_compaction(KeyRange range) {

@@ -26,8 +26,10 @@ class SpaceReclaimer {
   ~SpaceReclaimer() { stop(); }
 
   // Starts a compaction if enough would be freed and none is running. Call it repeatedly, from one
-  // thread. With `is_disk_full`, much less is enough. Returns true if an operator has asked for it.
-  bool reclaim_space(bool is_disk_full);
+  // thread. With `is_disk_full`, much less is enough.
+  void reclaim_space(bool is_disk_full);
+  // Makes reclaim_space compact all keys. For its thread.
+  void request_full_compaction() { is_full_compaction_requested_ = true; }
   // Makes reclaim_space compact `range` once no snapshot precedes this call. For its thread, and
   // only while has_request is false.
   void request_compaction(KeyRange range);
@@ -59,6 +61,7 @@ class SpaceReclaimer {
   rocksdb::DB& database_;
   std::atomic<bool>& is_running_;
   std::atomic<bool> is_cancelled_ = false;
+  bool is_full_compaction_requested_ = false;
   // While it is true, the two fields below are constant.
   std::atomic<bool> has_request_ = false;
   KeyRange requested_range_;

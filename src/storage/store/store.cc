@@ -96,6 +96,7 @@ Result<std::unique_ptr<Store>> Store::open(Runtime& runtime, const std::string& 
   store->adopt_engine(std::move(opened));
   store->tasks_.spawn(store->run_write_back());
   store->tasks_.spawn(store->run_maintenance(), WorkClass::maintenance);
+  store->tasks_.spawn(store->serve_compaction_requests(), WorkClass::maintenance);
   if (!store->is_open()) store->tasks_.spawn(store->retry_open());
   return store;
 }
@@ -126,11 +127,13 @@ Store::Store(Runtime& runtime, std::shared_ptr<DataDirectory> directory, const O
       io_budget_(runtime, resources.limiter, options.maintenance_bytes_per_second),
       disk_space_(
           runtime, directory_->get_path(), resources.ballast,
-          [this] { return file_bytes_ + get_unwritten_bytes(); },
-          // Deletes free no space until they are written back.
           [this] {
+            return DiskSpace::StoreSize{file_bytes_, get_unwritten_bytes(), retired_bytes_};
+          },
+          // Deletes and updates free no space until they are written back.
+          [this](bool is_urgent) {
             if (state_.active_.get_byte_count() > 0)
-              schedule_write_back(options_.range_removal_delay);
+              schedule_write_back(is_urgent ? Duration::zero() : options_.range_removal_delay);
           }),
       garbage_collector_(runtime,
                          {[this] { return get_space_pressure(); },
@@ -201,6 +204,8 @@ void Store::apply_mutation(WriteBatch::KeyMutation& mutation) {
   replay_bytes_ += key.size() + (value ? value->size() : 0);
   if (value) largest_value_bytes_ = std::max<std::uint64_t>(largest_value_bytes_, value->size());
   if (tombstone_span_ && value) tombstone_span_->exclude_key(key);
+  if (!value && write_back_deadline_ == no_deadline)
+    schedule_write_back(options_.range_removal_delay);
   Memtable& memtable = state_.active_;
   if (!delta.empty() && value->size() >= options_.min_delta_value_bytes) {
     deltas_.record_delta(key, memtable.find(key), value, delta);
@@ -456,7 +461,9 @@ Task<> Store::run_maintenance() {
                                           "Written-back files that are not compacted yet.");
   Gauge& pending_bytes = metrics.get_gauge("waybill_storage_pending_compaction_bytes",
                                            "Bytes that compactions have yet to rewrite.");
+  std::uint64_t previous_generation = state_.generation_;
   while (true) {
+    const std::uint64_t generation = state_.generation_;
     // The pool is ordered, so this never overlaps a write or an install.
     const EngineStatistics statistics = co_await run_in_background(
         runtime_, ThreadPool::storage,
@@ -469,10 +476,34 @@ Task<> Store::run_maintenance() {
       scrubber_.report_damage(damage.error());
     }
     file_bytes_ = statistics.file_bytes;
+    retired_bytes_ = statistics.retired_bytes;
+    if (std::exchange(previous_generation, generation) != generation) disk_space_.reset_growth();
     file_bytes.set_value(double(statistics.file_bytes));
     level0_files.set_value(double(statistics.level0_file_count));
     pending_bytes.set_value(double(statistics.pending_compaction_bytes));
     co_await memtable_written_.wait(runtime_.get_deadline_after(maintenance_interval));
+  }
+}
+
+// An operator requests a full compaction by creating a file.
+Task<> Store::serve_compaction_requests() {
+  FileSystem& file_system = runtime_.get_file_system();
+  const std::string path = directory_->get_path() + "/compact";
+  while (true) {
+    co_await sleep_for(runtime_, maintenance_interval);
+    const Result<bool> is_requested =
+        co_await run_in_background(runtime_, ThreadPool::storage,
+                                   [&file_system, path] { return file_system.path_exists(path); });
+    if (!is_requested.ok() || !*is_requested) continue;
+    // The engine takes a document for live until its delete has been written back.
+    if (!write_back_error_ && !(co_await flush()).ok()) continue;
+    // The write-back holds it until it has released the snapshot that precedes it.
+    const Mutex::Lock lock = co_await engine_mutex_.lock();
+    co_await run_in_background(runtime_, ThreadPool::storage,
+                               [&file_system, path, engine = engine_] {
+                                 if (file_system.remove_path(path).ok())
+                                   engine->request_full_compaction();
+                               });
   }
 }
 
@@ -594,6 +625,7 @@ Task<Status> Store::write_frozen_memtable() {
   durable_position_ = write_back.position;
   completed_flush_count_ = write_back.flush_number;
   written_bytes_.increment(state_.frozen_.get_byte_count());
+  file_bytes_ += state_.frozen_.get_byte_count();
   auto free_memtable = [memtable = state_.frozen_, base = state_.base_, write_back,
                         is_paced = is_write_back_paced_]() mutable {
     memtable.free_content(write_back.hints);

@@ -102,9 +102,11 @@ class Store {
   Duration get_read_stall() const { return std::max(pending_reads_.get_stall(), get_disk_stall()); }
   // The same for system calls alone, without the wait for a thread.
   Duration get_disk_stall() const { return engine_->get_read_stall(); }
-  // Fails with out_of_disk_space while only the disk's reserve is left. Call it before a change
-  // that does not serve to free space.
-  Status check_free_space() const { return disk_space_.check_free_space(); }
+  SpaceShortage get_space_shortage() const { return disk_space_.get_shortage(); }
+  // Fails with out_of_disk_space while the disk has at least that shortage.
+  Status check_free_space(SpaceShortage shortage = SpaceShortage::inserts) const {
+    return disk_space_.check_free_space(shortage);
+  }
   // Null removes it.
   void set_space_sharer(SpaceSharer sharer) { disk_space_.set_sharer(std::move(sharer)); }
   // Returns null unless the last write-back found no disk space, even in the ballast.
@@ -280,6 +282,7 @@ class Store {
   Task<> run_write_back();
   Task<> retry_open();
   Task<> run_maintenance();
+  Task<> serve_compaction_requests();
   void schedule_write_back(Duration delay);
   std::uint64_t get_unwritten_bytes() const;
   void freeze_active_memtable();
@@ -366,7 +369,9 @@ class Store {
   Counter& written_bytes_;
   Gauge& cached_bytes_;
   Gauge& scan_cache_bytes_;
+  // A write-back adds its memtable's size until the next run_maintenance.
   std::uint64_t file_bytes_ = 0;
+  std::uint64_t retired_bytes_ = 0;
   IoBudget io_budget_;
   DiskSpace disk_space_;
   GarbageCollector garbage_collector_;

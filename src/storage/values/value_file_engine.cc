@@ -414,13 +414,17 @@ EngineStatistics ValueFileEngine::run_maintenance(bool is_disk_full) {
   if (!commit_) load_samples();
   const std::scoped_lock lock(mutex_);
   compact_converted_keys(statistics.is_requested_compaction_pending);
-  if (statistics.has_operator_request && !state_->catalog.files.empty()) {
-    estimator_.request_collection(state_->catalog.files.rbegin()->first);
-  }
   estimator_.advance_time();
   statistics.file_bytes += state_->catalog.sum_file_bytes();
   for (const auto& file : retired_files_) statistics.retired_bytes += file->file_bytes;
   return statistics;
+}
+
+void ValueFileEngine::request_full_compaction() {
+  key_engine_->request_full_compaction();
+  const std::scoped_lock lock(mutex_);
+  const auto& files = state_->catalog.files;
+  if (!files.empty()) estimator_.request_collection(files.rbegin()->first);
 }
 
 Status ValueFileEngine::take_background_damage() {

@@ -75,6 +75,7 @@ class ValueFileEngine final : public Engine {
   Status verify_file_list() override { return key_engine_->verify_file_list(); }
   Duration get_read_stall() const override;
   EngineStatistics run_maintenance(bool is_disk_full) override;
+  void request_full_compaction() override;
   Status take_background_damage() override;
   std::uint64_t get_excess_cache_bytes() const override;
   void stop_background_work() override;
