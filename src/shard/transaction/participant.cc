@@ -2,6 +2,7 @@
 
 #include "messages/transaction_methods.h"
 #include "shard/transaction/commit_entry.h"
+#include "shard/transaction/decision_space.h"
 #include "shard/transaction/session_marks.h"
 #include "shard/transaction/transaction_keys.h"
 #include "storage/store/range_reader.h"
@@ -71,7 +72,7 @@ Task<Result<HybridTime>> Participant::log_parts(Transaction& transaction,
   const Options& options = context_.options;
   WriteBatch write_batch(context_);
   CO_RETURN_IF_ERROR(write_batch.check_primary());
-  CO_RETURN_IF_ERROR(context_.transactions.check_decision_space());
+  CO_RETURN_IF_ERROR(co_await reserve_decision_space(context_, transaction));
   const std::vector<std::string_view> keys = transaction.list_locked_keys();
   auto encode = [keys = std::vector<std::string>(keys.begin(), keys.end()),
                  writes = transaction.write_set.get_writes(),
@@ -86,6 +87,8 @@ Task<Result<HybridTime>> Participant::log_parts(Transaction& transaction,
       if (transaction.logged_part_count == 0) {
         ASSIGN_OR_RETURN(const bool is_latest, marks.load_marks(write_batch));
         if (!is_latest) return make_superseded_error();
+        // The log has capacity, so every earlier decision has found space.
+        context_.used_decision_bytes = 0;
         const HybridTime time = context_.replica.fix_next_entry_time();
         *part.mutable_coordinator() = transaction.coordinator = coordinator;
         part.set_prepare_time(to_underlying(time));

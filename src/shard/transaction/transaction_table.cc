@@ -136,6 +136,18 @@ Status TransactionTable::check_decision_space() const {
                                                     : context_.replica.check_free_space();
 }
 
+Status TransactionTable::reserve_decision_bytes(Transaction& transaction, std::size_t byte_count) {
+  std::size_t total_bytes = byte_count;
+  for (const auto& [id, other] : transactions_) {
+    if (other.get() == &transaction || other->has_ended()) continue;
+    const bool is_prepared = other->get_state() == Transaction::State::prepared;
+    total_bytes += other->decision_bytes.value_or(is_prepared ? reserved_decision_bytes : 0);
+  }
+  if (total_bytes > reserved_decision_bytes) RETURN_IF_ERROR(context_.replica.check_free_space());
+  transaction.decision_bytes = byte_count;
+  return {};
+}
+
 void TransactionTable::discard_writes(Transaction& transaction) {
   WriteSet write_set = std::exchange(transaction.write_set, {});
   byte_count_ -= write_set.get_byte_count();

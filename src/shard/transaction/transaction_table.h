@@ -43,6 +43,8 @@ struct Transaction : LockTable::Holder {
   std::size_t applied_lock_count = 0;
   // Includes the pending entries.
   std::uint32_t logged_part_count = 0;
+  // Of its commit entry. Only a prepare on a full disk measures it.
+  std::optional<std::size_t> decision_bytes;
   // A task of the primary is asking for the decision, or logging it.
   bool is_resolving = false;
   bool is_finishing = false;
@@ -81,6 +83,9 @@ class TransactionTable {
   // Fails if the primary's disk or a quorum's is full, unless reserved_decision_bytes suffice to
   // commit all write sets.
   Status check_decision_space() const;
+  // Before a prepare: fails on a full disk unless reserved_decision_bytes suffice for a commit
+  // entry of `byte_count` bytes, beside those of the prepared transactions.
+  Status reserve_decision_bytes(Transaction& transaction, std::size_t byte_count);
   void discard_writes(Transaction& transaction);
 
   // Replaces all transactions with the prepared ones of the Store.
