@@ -19,6 +19,7 @@ write-back found no space, neither a collection nor a drop could commit, because
 | Rejected | Why |
 |---|---|
 | Refusing updates below half of the reserve | It would also refuse them when another program has filled the disk, for which the ballast exists |
+| A least growth of 4 MiB, instead of 32 MiB | It refused updates that a small ballast could still hold after another program had taken the reserve |
 | Committing a drop before the frozen memtable | The log's replay would then patch documents that are gone |
 | Ending a backup as soon as the disk is full | That is when an operator wants one |
 

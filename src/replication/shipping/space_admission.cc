@@ -27,6 +27,15 @@ bool SpaceAdmission::has_limited_voter() const {
 }
 
 Status SpaceAdmission::check_free_space(storage::SpaceShortage shortage) const {
+  Status status = check_shortages(shortage);
+  if (status.ok()) return status;
+  // Deletes then free nothing, so the advice of `status` would be wrong.
+  const Error* error = context_.store.find_space_error();
+  if (error == nullptr || shortage < storage::SpaceShortage::updates) return status;
+  return make_error(error->code, "{} has no disk space left: {}", context_.name, error->message);
+}
+
+Status SpaceAdmission::check_shortages(storage::SpaceShortage shortage) const {
   RETURN_IF_ERROR(context_.store.check_free_space(shortage));
   // Only the log's limit shows an exceeded quota, or the full disk of a member of release 0.3.0.
   const bool needs_unlimited_log = shortage == storage::SpaceShortage::inserts;

@@ -31,6 +31,7 @@ class SpaceAdmission {
   Duration get_exhausted_duration() const;
 
  private:
+  Status check_shortages(storage::SpaceShortage shortage) const;
   bool has_limited_voter() const;
   // True if a quorum can store the log through `index`, and one more entry.
   bool has_quorum(LogIndex index) const;

@@ -15,8 +15,9 @@ constexpr std::uint64_t max_ballast_bytes = max_reserve_bytes / 8;
 constexpr Duration measurement_interval = 1s;
 // Writes that wait for the ballast resume after a measurement.
 constexpr Duration exhausted_measurement_interval = 100ms;
-// Less growth refuses nothing, because too little of it may be garbage to start a collection.
-constexpr std::uint64_t min_growth_bytes = Ballast::min_bytes;
+// Half of the smallest reserve. Less growth refuses nothing, so that updates go on in a small
+// ballast after another program has taken the reserve.
+constexpr std::uint64_t min_growth_bytes = min_free_bytes;
 // A write-back on a full disk takes this part of the usable space, so that the files that start a
 // compaction take no more than half.
 constexpr std::uint64_t write_back_divisor = 16;
@@ -101,7 +102,7 @@ void DiskSpace::limit_growth(const StoreSize& size, std::uint64_t usable_bytes) 
                                                         : SpaceShortage::none;
   handle_full_(growth_shortage_ != SpaceShortage::none ||
                size.unwritten_bytes >
-                   std::max(usable_bytes / write_back_divisor, min_growth_bytes / 2));
+                   std::max(usable_bytes / write_back_divisor, Ballast::min_bytes / 2));
 }
 
 void DiskSpace::record_write(std::uint64_t byte_count) {

@@ -80,7 +80,7 @@ def run_rounds(deployment):
     for name, shard_name in (("app.orders", "shard0"), ("app.labels", "shard1")):
         client.admin.command("shardCollection", name, key={"_id": 1})
         client.admin.command("moveChunk", name, find={"_id": 0}, to=shard_name)
-    client.app.labels.insert_one({"_id": "changed"})
+    client.app.labels.insert_one({"_id": "changed", "image": bytes(270_000)})
     number = 0
     for _ in range(ROUND_COUNT):
         members = deployment.wait_for_members("shard1")
