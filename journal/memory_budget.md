@@ -48,6 +48,8 @@ waiters higher limits than all others, and the first none, so one always finishe
 
 ## Not covered
 
+- Open transactions that fill their 96 MiB also hold the documents that they replace: a primary with a bound of 322 MiB reached 347. Their commits, which copy the writes into fragments, are not charged
+  or measured. Releasing the old documents would make each commit read them again. `concurrent_requests_stay_within_memory.py updates transaction --strict` shows it.
 - The estimates are not maxima. A projection can build 16 MiB under a charge of 4, and a load of many keys 128 KiB each under 32. The excess is charged afterwards, and delays the next request.
 - The load of one document of up to 128 KiB, and a write's reference to a cached document, have no charge.
 - A router's client buffers and idle cursors keep their own accounts, because they are reclaimed from the largest holder and never waited for.

@@ -168,6 +168,13 @@ Task<Result<ChangesReply>> read_reply(const ChangeSource& source, ChangeDecoder 
   } else if (!replica.is_serving() || !request.allows_follower()) {
     co_return replica.check_primary().error();
   }
+  // The entries, and changes whose overhead can be that of small documents. The search for the
+  // first entry reads the log too.
+  constexpr std::size_t copy_count = 3;
+  if (request.max_bytes() > 0) {
+    entry_charge = co_await get_memory_budget(runtime, MemoryUse::change_reads)
+                       .acquire(copy_count * request.max_bytes());
+  }
   ChangesReply reply;
   reply.set_reports_recoveries(true);
   LogIndex index = request.next_index();
@@ -197,10 +204,6 @@ Task<Result<ChangesReply>> read_reply(const ChangeSource& source, ChangeDecoder 
                                                      : request.last_entry_time());
     co_return reply;
   }
-  // The entries, and changes whose overhead can be that of small documents.
-  constexpr std::size_t copy_count = 3;
-  entry_charge = co_await get_memory_budget(runtime, MemoryUse::change_reads)
-                     .acquire(copy_count * request.max_bytes());
   CO_ASSIGN_OR_RETURN(std::vector<EntryPointer> entries,
                       co_await replica.read_applied_entries(index, request.max_bytes()));
   entries.resize(std::min<std::size_t>(entries.size(), end.index + 1 - index));

@@ -3,6 +3,9 @@
 Arguments: a group of KINDS, then optionally `transaction`, and the names of single kinds. Each
 request has its own connection and runs once. It may be refused or time out, but one more after
 them must succeed. A node is killed at three times its bound. --control sends 4 at once.
+
+Transactions that fill their limit also hold the documents that they replace, for which the bound
+has no room. That much is allowed in addition, except with --strict.
 """
 
 import collections
@@ -24,6 +27,7 @@ ROUTER_LIMITS = ["max_running_query_bytes", "max_cursor_bytes", "max_client_buff
 # Of docs/storage.md and docs/limits.md.
 MEMBER_BOUND_MEBIBYTES = max(CACHE_MEBIBYTES, 256) + CACHE_MEBIBYTES // 4 + 32 + 18
 ROUTER_BOUND_MEBIBYTES = 2 * len(ROUTER_LIMITS) * ROUTER_LIMIT_MEBIBYTES + 128
+REPLACED_DOCUMENT_MEBIBYTES = 96
 # The count and the size of each collection's documents.
 COLLECTIONS = {
     "small": (40_000, 150),
@@ -224,7 +228,10 @@ def check_memory():
             if repr(name) in commands:
                 load_collection(client.app, name)
         client.app.create_collection("new")
-        bounds = dict.fromkeys(deployment.sets["shard0"], MEMBER_BOUND_MEBIBYTES)
+        member_bound = MEMBER_BOUND_MEBIBYTES
+        if is_in_transaction and "--strict" not in sys.argv:
+            member_bound += REPLACED_DOCUMENT_MEBIBYTES
+        bounds = dict.fromkeys(deployment.sets["shard0"], member_bound)
         bounds[router] = ROUTER_BOUND_MEBIBYTES
         monitors = [
             MemoryMonitor([{"name": node.name, "pid": node.process.pid}], 3 * bound * MEBIBYTE)
