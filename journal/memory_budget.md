@@ -32,6 +32,11 @@ waiters higher limits than all others, and the first none, so one always finishe
 | A router's query waits after its fetch | It would wait with up to 16 MiB that it was about to send |
 | A charge for a single key's miss | The `MissLimit` sheds by the length of that queue, and must see all of it |
 
+## Measurements
+
+`limits/concurrent_requests_stay_within_memory.py` sends 500 requests of each of 23 kinds, with a `cache_bytes` of 64 MiB and so a bound of 322 MiB. Release 0.3.0 failed 9 of its 11 cases, most by
+exceeding 966 MiB. Outside transactions, the primary now peaked at 272 MiB, with updates that each built 4 MB.
+
 ## Wrong guesses
 
 - Loads first waited with their keys pinned. A pin keeps whatever another request loads for its key, so 500 reads of 32 documents of 400 KB held the whole collection: 504 MiB. Without pins, 141.
@@ -42,6 +47,7 @@ waiters higher limits than all others, and the first none, so one always finishe
 ## Costs
 
 - With the smallest shares, a member runs 6 long scans, 6 slow writes or 3 slow `findAndModify` commands at once; it has 4 threads for each kind. A large update waits in the same queue.
+- With the smallest shares, 32 short scans that wait for the disk also delay those of cached data.
 - A scan that finds its budget full reads its first 128 entries twice.
 - A transaction's read of many keys returns 256 KiB per request, instead of 4 MiB.
 - A shard now honours `max_bytes` for stages. Routers of earlier releases divide it among their shards, so their groups get smaller batches during an upgrade.

@@ -13,4 +13,4 @@ See [the budgets](../memory_budget.md).
 
 **Cost:** A router that lacks memory returns empty batches, and may read a large write several times.
 
-**Tests:** In `tests/regressions/`: `limits/resuming_streams_exhaust_router.py`, and `streams/resuming_streams_exhaust_member.py`, `large_event_exhausts_router.py` and `large_commit_ends_streams.py`.
+**Tests:** In `tests/regressions/`: `limits/resuming_streams_exhaust_router.py`, and `streams/resuming_streams_exhaust_member.py`, `large_event_exhausts_router.py`, `large_commit_ends_streams.py` and `streams_continue_without_memory.py`.

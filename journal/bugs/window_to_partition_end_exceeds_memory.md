@@ -10,4 +10,4 @@
 
 **Cost:** A window of more than 1,024 rows adds each row three times instead of twice.
 
-**Test:** `tests/regressions/queries/window_to_partition_end_exceeds_memory.py`.
+**Tests:** `tests/regressions/queries/window_to_partition_end_exceeds_memory.py` and `large_sliding_windows_are_exact.py`.

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/prefetch.h"
+#include "base/work_sizes.h"
 #include "messages/change_tail.h"
 #include "messages/global_index.h"
 #include "rpc/frame.h"
@@ -171,9 +172,12 @@ Task<Result<ChangesReply>> read_reply(const ChangeSource& source, ChangeDecoder 
   // The entries, and changes whose overhead can be that of small documents. The search for the
   // first entry reads the log too.
   constexpr std::size_t copy_count = 3;
+  // A read takes whole entries, however little the request asks for.
+  constexpr std::size_t min_read_bytes = 2 * work_sizes::slice_bytes;
   if (request.max_bytes() > 0) {
-    entry_charge = co_await get_memory_budget(runtime, MemoryUse::change_reads)
-                       .acquire(copy_count * request.max_bytes());
+    entry_charge =
+        co_await get_memory_budget(runtime, MemoryUse::change_reads)
+            .acquire(copy_count * std::max<std::size_t>(request.max_bytes(), min_read_bytes));
   }
   ChangesReply reply;
   reply.set_reports_recoveries(true);

@@ -1,9 +1,11 @@
 #include "runtime/memory_budget.h"
 
 #include <algorithm>
+#include <array>
 
 #include "base/bytes.h"
 #include "base/check.h"
+#include "base/work_sizes.h"
 
 namespace waybill {
 namespace {
@@ -13,8 +15,9 @@ namespace {
 constexpr Duration release_timeout = 3s;
 // A caller with fewer unsent bytes is reading its replies.
 constexpr std::uint64_t max_healthy_backlog_bytes = mebibyte;
-// Above this multiple of the limit on unsent replies, no caller gets a charge.
-constexpr std::uint64_t max_reply_excess_factor = 8;
+// Above these multiples of the limit on unsent replies, a caller with a backlog gets no large
+// charge, then no charge at all, and then no caller does. So its short requests pass its long ones.
+constexpr std::array reply_excess_factors{1, 4, 8};
 
 template <typename Key>
 void update_count(absl::flat_hash_map<Key, std::uint64_t>& counts, Key key, std::uint64_t old_bytes,
@@ -56,6 +59,7 @@ struct MemoryBudget::Ticket : ListHook<> {
     budget.admit_waiters();
   }
 
+  bool is_blocked() const { return budget.node_.is_caller_blocked(context.caller_id, byte_count); }
   void admit() {
     unlink();
     charge = budget.create_charge(byte_count, context.request_id);
@@ -99,10 +103,10 @@ std::optional<MemoryCharge> MemoryBudget::try_acquire(std::uint64_t byte_count,
   const TaskContext& context = runtime_.get_scheduler().get_context();
   const auto has_precedence = [&](const ListHook<>& element) {
     const auto& ticket = static_cast<const Ticket&>(element);
-    return !node_.is_caller_blocked(ticket.context.caller_id) && ticket.get_limit() >= limit_bytes;
+    return !ticket.is_blocked() && ticket.get_limit() >= limit_bytes;
   };
   const bool is_admitted = has_capacity(byte_count, limit_bytes) &&
-                           !node_.is_caller_blocked(context.caller_id) &&
+                           !node_.is_caller_blocked(context.caller_id, byte_count) &&
                            std::ranges::none_of(tickets_, has_precedence);
   if (!is_admitted && !node_.is_holder(context.request_id, use_)) return std::nullopt;
   return add_charge(byte_count);
@@ -141,7 +145,7 @@ Task<MemoryCharge> MemoryBudget::acquire(std::uint64_t byte_count, LimitSource g
 const MemoryBudget::Ticket* MemoryBudget::find_first_unblocked() {
   for (const ListHook<>& element : tickets_) {
     const auto& ticket = static_cast<const Ticket&>(element);
-    if (!node_.is_caller_blocked(ticket.context.caller_id)) return &ticket;
+    if (!ticket.is_blocked()) return &ticket;
   }
   return nullptr;
 }
@@ -151,7 +155,7 @@ void MemoryBudget::admit_waiters() {
   std::optional<std::uint64_t> waiting_limit;
   for (auto position = tickets_.begin(); position != tickets_.end();) {
     auto& ticket = static_cast<Ticket&>(*position++);
-    if (node_.is_caller_blocked(ticket.context.caller_id)) continue;
+    if (ticket.is_blocked()) continue;
     const std::uint64_t limit_bytes = ticket.get_limit();
     if (waiting_limit >= limit_bytes) continue;
     if (has_capacity(ticket.byte_count, limit_bytes)) {
@@ -187,10 +191,8 @@ std::uint16_t NodeMemory::allocate_caller_id() {
 
 void NodeMemory::update_unsent_bytes(std::uint16_t caller_id, std::uint64_t old_bytes,
                                      std::uint64_t new_bytes) {
-  // They change whenever is_caller_blocked does, for any caller.
   const auto get_states = [&] {
-    return std::tuple(is_caller_blocked(caller_id), has_excess_replies(),
-                      unsent_bytes_ / max_reply_excess_factor > reply_limit_bytes_);
+    return std::pair(has_backlog(caller_id), get_reply_excess_level());
   };
   const auto old_states = get_states();
   update_count(caller_unsent_bytes_, caller_id, old_bytes, new_bytes);
@@ -199,11 +201,22 @@ void NodeMemory::update_unsent_bytes(std::uint16_t caller_id, std::uint64_t old_
   for (MemoryBudget& budget : budgets_) budget.admit_waiters();
 }
 
-bool NodeMemory::is_caller_blocked(std::uint16_t caller_id) const {
-  if (caller_id == 0 || !has_excess_replies()) return false;
-  if (unsent_bytes_ / max_reply_excess_factor > reply_limit_bytes_) return true;
+int NodeMemory::get_reply_excess_level() const {
+  return static_cast<int>(std::ranges::count_if(reply_excess_factors, [&](int factor) {
+    return unsent_bytes_ / factor > reply_limit_bytes_;
+  }));
+}
+
+bool NodeMemory::has_backlog(std::uint16_t caller_id) const {
   const auto found = caller_unsent_bytes_.find(caller_id);
   return found != caller_unsent_bytes_.end() && found->second > max_healthy_backlog_bytes;
+}
+
+bool NodeMemory::is_caller_blocked(std::uint16_t caller_id, std::uint64_t byte_count) const {
+  if (caller_id == 0 || !has_excess_replies()) return false;
+  const int level = get_reply_excess_level();
+  if (level == 1 && byte_count <= work_sizes::slice_bytes) return false;
+  return level == std::ssize(reply_excess_factors) || has_backlog(caller_id);
 }
 
 bool NodeMemory::is_holder(std::uint32_t request_id, MemoryUse use) const {

@@ -153,13 +153,15 @@ class NodeMemory {
   std::uint16_t allocate_caller_id();
   void update_unsent_bytes(std::uint16_t caller_id, std::uint64_t old_bytes,
                            std::uint64_t new_bytes);
-  // True if the callers with a backlog get no charges.
+  // True if the callers with a backlog get no large charges.
   bool has_excess_replies() const { return unsent_bytes_ > reply_limit_bytes_; }
 
  private:
   friend class MemoryBudget;
 
-  bool is_caller_blocked(std::uint16_t caller_id) const;
+  int get_reply_excess_level() const;
+  bool has_backlog(std::uint16_t caller_id) const;
+  bool is_caller_blocked(std::uint16_t caller_id, std::uint64_t byte_count) const;
   // True if the request has a charge of `use` or of a later budget.
   bool is_holder(std::uint32_t request_id, MemoryUse use) const;
 

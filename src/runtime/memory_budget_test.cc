@@ -87,14 +87,24 @@ TEST_F(MemoryBudgetTest, HolderWaitsOnlyForLaterBudgets) {
 }
 
 TEST_F(MemoryBudgetTest, CallerWithUnreadRepliesKeepsItsPositionAndLetsOthersPass) {
-  memory_.update_unsent_bytes(7, 0, 32 * mebibyte);
+  memory_.update_unsent_bytes(7, 0, 100 * mebibyte);
   start_request(1, 60, 7);
   start_request(2, 60, 8);
   start_request(3, 60, 8);
   EXPECT_THAT(take_admitted_ids(), ElementsAre(2));
-  memory_.update_unsent_bytes(7, 32 * mebibyte, 0);
+  memory_.update_unsent_bytes(7, 100 * mebibyte, 0);
   EXPECT_THAT(take_admitted_ids(), IsEmpty());
   charges_.erase(2);
+  EXPECT_THAT(take_admitted_ids(), ElementsAre(1));
+}
+
+TEST_F(MemoryBudgetTest, ModerateBacklogDelaysOnlyLargeCharges) {
+  budget_.set_limit(100 * mebibyte);
+  memory_.update_unsent_bytes(7, 0, 32 * mebibyte);
+  start_request(1, mebibyte, 7);
+  start_request(2, kibibyte, 7);
+  EXPECT_THAT(take_admitted_ids(), ElementsAre(2));
+  memory_.update_unsent_bytes(7, 32 * mebibyte, 8 * mebibyte);
   EXPECT_THAT(take_admitted_ids(), ElementsAre(1));
 }
 
