@@ -42,11 +42,12 @@ exceeding 966 MiB. Outside transactions, the primary now peaked at 272 MiB, with
 - Loads first waited with their keys pinned. A pin keeps whatever another request loads for its key, so 500 reads of 32 documents of 400 KB held the whole collection: 504 MiB. Without pins, 141.
 - Searches first waited with their watch, which keeps every document that others write: 364 MiB. Without, 146. The later batches of a search for one document still wait with it, because they must see every change.
 - Large updates first took no charge, since only one runs at a time. They then overtook a `findAndModify` in the budget's queue 53 times, where a test allows 32.
+  They then shared that queue, and released their lock while they waited in it. After a pause of their router, all 60 writers stayed there, and a small write waited for 44 of them. They now have their own budget, and wait for it with the lock.
 - On a router, only queries above 1 MiB first had a rank. 500 smaller ones then filled the budget and all waited: 4 finished in 4 s, and 500 after the change.
 
 ## Costs
 
-- With the smallest shares, a member runs 6 long scans, 6 slow writes or 3 slow `findAndModify` commands at once; it has 4 threads for each kind. A large update waits in the same queue.
+- With the smallest shares, a member runs 6 long scans, 6 slow writes or 3 slow `findAndModify` commands at once; it has 4 threads for each kind.
 - With the smallest shares, 32 short scans that wait for the disk also delay those of cached data.
 - A scan that finds its budget full reads its first 128 entries twice.
 - A transaction's read of many keys returns 256 KiB per request, instead of 4 MiB.

@@ -179,7 +179,7 @@ void NodeMemory::set_member_limits(std::uint64_t cache_bytes) {
   constexpr std::pair<MemoryUse, int> share_counts[] = {
       {short_scans, 1},    {long_scans, 3},    {short_searches, 1}, {long_searches, 2},
       {change_reads, 2},   {small_loads, 2},   {medium_loads, 2},   {large_values, 4},
-      {read_documents, 2}, {built_results, 2}, {write_effects, 3}};
+      {read_documents, 2}, {built_results, 2}, {write_effects, 3},  {large_write_effects, 2}};
   for (const auto& [use, count] : share_counts) get_budget(use).set_limit(count * share_bytes);
   reply_limit_bytes_ = 2 * share_bytes;
 }

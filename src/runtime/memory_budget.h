@@ -37,6 +37,8 @@ enum class MemoryUse : std::uint8_t {
   // What background evaluations build: the projections of reads by key, and the effects of writes.
   built_results,
   write_effects,
+  // The same for the writes of large documents, which come one at a time from their own queue.
+  large_write_effects,
   // Requests of several fragments. They are refused instead of waiting.
   large_requests,
   // The write sets of open transactions. They are aborted instead of waiting.
@@ -155,13 +157,14 @@ class NodeMemory {
                            std::uint64_t new_bytes);
   // True if the callers with a backlog get no large charges.
   bool has_excess_replies() const { return unsent_bytes_ > reply_limit_bytes_; }
+  // True if a charge of `byte_count` waits for the caller to read its replies.
+  bool is_caller_blocked(std::uint16_t caller_id, std::uint64_t byte_count) const;
 
  private:
   friend class MemoryBudget;
 
   int get_reply_excess_level() const;
   bool has_backlog(std::uint16_t caller_id) const;
-  bool is_caller_blocked(std::uint16_t caller_id, std::uint64_t byte_count) const;
   // True if the request has a charge of `use` or of a later budget.
   bool is_holder(std::uint32_t request_id, MemoryUse use) const;
 

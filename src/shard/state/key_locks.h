@@ -25,7 +25,6 @@ class KeyLocks {
     explicit Entry(Runtime& runtime) : granted(runtime) {}
 
     Condition granted;
-    bool has_priority = false;
   };
   // No queue is empty. Its first entry holds the lock.
   using Queues = std::map<std::string, IntrusiveList<Entry>, std::less<>>;
@@ -36,16 +35,11 @@ class KeyLocks {
 
 class KeyLocks::Ticket {
  public:
-  // With `has_priority`, it follows only the holder and the earlier tickets with priority.
-  Ticket(KeyLocks& locks, std::string key, bool has_priority = false)
+  Ticket(KeyLocks& locks, std::string key)
       : queues_(locks.queues_),
         queue_(queues_.try_emplace(std::move(key)).first),
         entry_(locks.runtime_) {
-    IntrusiveList<Entry>& entries = queue_->second;
-    entry_.has_priority = has_priority;
-    auto position = has_priority && !entries.empty() ? std::next(entries.begin()) : entries.end();
-    while (position != entries.end() && position->has_priority) ++position;
-    entries.insert(position, entry_);
+    queue_->second.push_back(entry_);
   }
   Ticket(const Ticket&) = delete;
   Ticket& operator=(const Ticket&) = delete;

@@ -70,6 +70,8 @@ class WriteBatch {
   void set_preparation(std::unique_ptr<Preparation> preparation);
   // Adds the Preparation to the next load_missing. Returns the error for the step.
   Error request_preparation();
+  // Of the document that a prepared write returns, which outlives its Preparation.
+  MemoryCharge& get_result_charge() { return result_charge_; }
 
   void stage_mutation(Mutation mutation);
   void put(std::string key, storage::Value value, MutationKind kind = MutationKind::put);
@@ -154,6 +156,7 @@ class WriteBatch {
   std::list<LoadedRange> ranges_;
   std::size_t missing_range_count_ = 0;
   std::unique_ptr<Preparation> preparation_;
+  MemoryCharge result_charge_;
   bool is_preparation_pending_ = false;
   MonotonicTime slice_end_time_ = no_deadline;
 };

@@ -162,6 +162,11 @@ void record_write(DocumentWriter::State& state, const WriteInput& input,
       get_size(change.new_document) - get_size(change.old_document));
 }
 
+Error make_memory_timeout_error() {
+  return make_error(ErrorCode::overloaded,
+                    "a write waited for the memory of earlier large writes until its deadline");
+}
+
 // Holds the lock of one document, and then the background work for one input.
 class DeferredWrite final : public WriteBatch::Preparation {
  public:
@@ -213,6 +218,8 @@ class DeferredWrite final : public WriteBatch::Preparation {
       for (Mutation& mutation : write.plan.mutations)
         write_batch.stage_mutation(std::move(mutation));
     }
+    if (!write.effect.result.document().empty())
+      write_batch.get_result_charge() = std::move(effect_charge_);
     return std::move(write.effect.result);
   }
 
@@ -229,6 +236,8 @@ class DeferredWrite final : public WriteBatch::Preparation {
     }
     WAYBILL_PROBE(runtime, "shard_write_prepared_in_background");
     if (get_work_class(runtime) == WorkClass::point) set_work_class(runtime, WorkClass::bulk);
+    // The lock's holder may be waiting for the charge of an earlier attempt.
+    effect_charge_ = {};
     CO_RETURN_IF_ERROR(co_await acquire_size_lock(deadline));
     // Without a statement, the new document is in the request, which is charged.
     if (attempt_->input.statement) CO_RETURN_IF_ERROR(co_await charge_effect(deadline));
@@ -248,20 +257,34 @@ class DeferredWrite final : public WriteBatch::Preparation {
   }
 
   Task<Status> charge_effect(MonotonicTime deadline) {
-    MemoryBudget& budget = get_memory_budget(context_.runtime, MemoryUse::write_effects);
-    // The size lock admits one large input at a time.
+    Runtime& runtime = context_.runtime;
     const std::size_t byte_count = estimate_effect_bytes(attempt_->input.statement.get(), 0);
-    std::optional<MemoryCharge> charge = budget.try_acquire(byte_count);
-    if (charge) {
-      effect_charge_ = *std::move(charge);
+    if (!size_lock_) {
+      CO_ASSIGN_OR_RETURN(effect_charge_,
+                          co_await acquire_effect_charge(runtime, byte_count, deadline));
       co_return Status();
     }
-    // The request of a router that reads no replies waits long, which must not stop other writes.
-    size_lock_.reset();
-    CO_ASSIGN_OR_RETURN(effect_charge_,
-                        co_await acquire_effect_charge(context_.runtime, byte_count, deadline));
-    // It has passed the lock's queue, in which its charge would delay smaller writes.
-    co_return co_await acquire_size_lock(deadline, /*has_priority=*/true);
+    // It waits with the lock, so large writes queue there, and not ahead of small ones.
+    constexpr Duration caller_check_interval = 20ms;
+    MemoryBudget& budget = get_memory_budget(runtime, MemoryUse::large_write_effects);
+    const std::uint16_t caller_id = runtime.get_scheduler().get_context().caller_id;
+    do {
+      // A router that reads no replies must not stop the large writes of others.
+      if (runtime.get_memory().is_caller_blocked(caller_id, byte_count)) {
+        size_lock_.reset();
+        if (!co_await run_with_deadline(runtime, make_task(budget.acquire(byte_count)), deadline))
+          break;
+        CO_RETURN_IF_ERROR(co_await acquire_size_lock(deadline));
+      }
+      std::optional<MemoryCharge> charge =
+          co_await run_with_deadline(runtime, make_task(budget.acquire(byte_count)),
+                                     runtime.get_deadline_after(caller_check_interval));
+      if (charge) {
+        effect_charge_ = *std::move(charge);
+        co_return Status();
+      }
+    } while (runtime.get_monotonic_time() < deadline);
+    co_return make_memory_timeout_error();
   }
 
   struct Attempt {
@@ -297,13 +320,12 @@ class DeferredWrite final : public WriteBatch::Preparation {
   }
 
   // One large write at a time bounds their memory and their share of the log.
-  Task<Status> acquire_size_lock(MonotonicTime deadline, bool has_priority = false) {
+  Task<Status> acquire_size_lock(MonotonicTime deadline) {
     if (get_input_bytes(attempt_->input) <= context_.options.slice_bytes) co_return Status();
     // A client's write keeps its lock behind a fence, which a re-keying lifts only after its own.
     const bool is_copy = attempt_->input.rules.put_kind == MutationKind::put_uncached;
     if (!size_lock_) {
-      size_lock_.emplace(state_.key_locks, concatenate_key(fragment_tag, is_copy ? "copy" : ""),
-                         has_priority);
+      size_lock_.emplace(state_.key_locks, concatenate_key(fragment_tag, is_copy ? "copy" : ""));
     }
     co_return co_await size_lock_->wait_until_granted(deadline);
   }
@@ -413,8 +435,7 @@ Task<Result<MemoryCharge>> acquire_effect_charge(Runtime& runtime, std::size_t b
   std::optional<MemoryCharge> charge =
       co_await run_with_deadline(runtime, make_task(budget.acquire(byte_count)), deadline);
   if (charge) co_return *std::move(charge);
-  co_return make_error(ErrorCode::overloaded,
-                       "a write waited for the memory of earlier large writes until its deadline");
+  co_return make_memory_timeout_error();
 }
 
 Task<Status> compile_statement(LogContext& context, std::shared_ptr<CompiledStatement> statement) {

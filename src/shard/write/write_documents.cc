@@ -146,6 +146,7 @@ class StatementBatch {
     return command_.wait_for_commit();
   }
 
+  MemoryCharge take_result_charge() { return std::move(write_batch_.get_result_charge()); }
   bool has_results() const { return !reply_.results().empty(); }
   // Returns the time of the entry that made the last change, in this request or an earlier one.
   std::optional<HybridTime> find_change_time() const {
@@ -414,8 +415,10 @@ class StatementBatch {
 };
 
 // Returns the charge for a large document in the reply, which is then sent without another copy.
+// `charge` is that of its evaluation, if any.
 // Only findAndModify returns one, and it has one statement.
-MemoryCharge share_large_result(Runtime& runtime, rpc::SharedReply<messages::WriteReply>& reply) {
+MemoryCharge share_large_result(Runtime& runtime, rpc::SharedReply<messages::WriteReply>& reply,
+                                MemoryCharge charge) {
   auto& results = *reply.message.mutable_results();
   const std::size_t byte_count = results.empty() ? 0 : results.rbegin()->document().size();
   if (byte_count <= work_sizes::piece_bytes) return {};
@@ -424,7 +427,9 @@ MemoryCharge share_large_result(Runtime& runtime, rpc::SharedReply<messages::Wri
   // RemoveLast would keep the memory.
   results.DeleteSubrange(results.size() - 1, 1);
   // Its retry record and its log entry have copies.
-  return get_memory_budget(runtime, MemoryUse::write_effects).add_charge(3 * byte_count);
+  if (!charge) charge = get_memory_budget(runtime, MemoryUse::write_effects).add_charge(0);
+  charge.resize(3 * byte_count);
+  return charge;
 }
 
 }  // namespace
@@ -449,8 +454,9 @@ rpc::CallTask write_documents(WriteCall& call, WriteContext& context) {
   const bool has_results = batch->has_results();
   const std::optional<HybridTime> change_time = batch->find_change_time();
   replication::PrimaryWait commit = batch->wait_for_commit(std::move(status));
+  const MemoryCharge result_charge =
+      share_large_result(context.runtime, call.get_reply(), batch->take_result_charge());
   batch.reset();
-  const MemoryCharge result_charge = share_large_result(context.runtime, call.get_reply());
   status = co_await commit;
   if (status.ok()) {
     call.get_reply().message.set_operation_time(

@@ -1,7 +1,7 @@
 """S4, L12: streams get every event once, in order, from a router that cannot hold their changes.
 
 12 streams resume before a transaction of 6 MB on two shards, and further inserts. The router has
-room for about one such write among its running queries, and one among its cursors. So the streams
+room for about one such write among its running queries, and for none among its cursors. So the streams
 discard what they have read, and lose their cursors. --control has the default limits.
 """
 
@@ -13,7 +13,8 @@ from pymongo.errors import OperationFailure
 
 STREAM_COUNT = 12
 TRANSACTION_KEYS, LATER_KEYS = range(300), range(300, 310)
-LIMITS = {} if IS_CONTROL else {"max_running_query_bytes": "8MiB", "max_cursor_bytes": "5MiB"}
+PIPELINE = [{"$project": {"documentKey": 1}}]
+LIMITS = {} if IS_CONTROL else {"max_running_query_bytes": "8MiB", "max_cursor_bytes": "2MiB"}
 
 
 def check_streams():
@@ -32,7 +33,7 @@ def check_streams():
         def read_keys(_):
             keys = []
             try:
-                with labels.watch([{"$project": {"documentKey": 1}}], resume_after=token) as stream:
+                with labels.watch(PIPELINE, resume_after=token, batch_size=50) as stream:
                     while LATER_KEYS[-1] not in keys:
                         keys.append(stream.next()["documentKey"]["_id"])
             except OperationFailure as error:
