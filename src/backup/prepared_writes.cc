@@ -49,8 +49,10 @@ Task<Status> PreparedWrites::load(std::set<ShardId> shards, Scanner scan) {
       if (decision.entries.empty()) continue;
       CO_ASSIGN_OR_RETURN(std::vector<shard::WriteSet::Write> writes,
                           shard::WriteSet::decode(transaction.write_set_bytes));
-      for (shard::WriteSet::Write& write : writes)
-        documents_[shard][std::move(write.storage_key)] = std::move(write.new_document);
+      for (shard::WriteSet::Write& write : writes) {
+        if (!write.is_event_only)
+          documents_[shard][std::move(write.storage_key)] = std::move(write.new_document);
+      }
     }
   }
   co_return Status();

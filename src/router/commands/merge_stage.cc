@@ -44,7 +44,10 @@ Result<std::optional<document::Collation>> resolve_paths(
   std::set<std::string> key_paths{"_id"};
   for (const auto& field : pattern.get_fields()) key_paths.insert(field.path);
   if (merge.paths.empty()) merge.paths.assign(key_paths.begin(), key_paths.end());
-  if (std::ranges::equal(merge.paths, key_paths)) return std::nullopt;
+  if (std::ranges::equal(merge.paths, key_paths)) {
+    // A shard key compares bytes, whatever the default is.
+    return metadata.is_sharded() ? std::optional(document::Collation()) : std::nullopt;
+  }
   // On a sharded collection, each unique index starts with the shard key.
   ASSIGN_OR_RETURN(const auto indexes, messages::parse_indexes(metadata));
   for (const query::IndexSpecification& index : indexes) {
