@@ -62,6 +62,8 @@ class ChangeStream final : public DocumentSource {
     const MonotonicTime await_deadline = context.start_time + context.await_time;
     // Many streams never get a getMore.
     const bool may_subscribe = std::exchange(has_returned_batch_, true);
+    // A driver exposes a new stream's resume token at once only after an empty first batch.
+    if (!options_.is_resumed && context.request.name != "getMore") co_return Status();
     for (bool is_first_fetch = true, is_awaiting = true;;) {
       CO_RETURN_IF_ERROR(co_await release_events(context, requested_count, output));
       if (!output.empty() || is_exhausted()) co_return Status();
@@ -72,8 +74,6 @@ class ChangeStream final : public DocumentSource {
         if (runtime.get_monotonic_time() > await_deadline) co_return Status();
         continue;
       }
-      // Only `open` can choose another start, so a later fetch must not fail the same command.
-      if (!options_.start && context.request.name != "getMore") co_return Status();
       if (may_subscribe && !uses_feed_ && !is_behind()) join_feed(context.services);
       if (uses_feed_ && !subscription_->is_valid())
         CO_RETURN_IF_ERROR(co_await leave_feed(context));

@@ -21,7 +21,9 @@ def insert_until_stopped(parcels, stop):
 
 
 def is_write_omitted(parcels, round_number):
-    with parcels.watch() as stream:
+    # Every second stream starts at a time.
+    ping_time = parcels.database.command("ping")["operationTime"]
+    with parcels.watch(start_at_operation_time=ping_time if round_number % 2 else None) as stream:
         token = stream.resume_token
     parcels.insert_one({"_id": f"during copy {round_number}"})
     with parcels.watch(resume_after=token) as stream:
