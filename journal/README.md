@@ -123,6 +123,7 @@ The files describe the code at the time of the decision. [bugs/](bugs) has one w
 - [A consistent cut without stopping migrations](backup.md)
 - [Backups of terabytes](backup_at_size.md)
 - [The record of changes](change_log.md)
+- [The archiver reads beyond a stalled transaction](archive_spool.md)
 - [The cost of a change stream and of the archive](change_stream_cost.md)
 - [History by time](log_retention.md)
 - [Gaps and closed times as log entries](history_gaps.md)

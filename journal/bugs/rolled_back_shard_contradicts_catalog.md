@@ -32,7 +32,7 @@ if the index had an expiry or another build had started. The config primary now 
 Its steps also waited for a second shard to log the catalog's version, and no longer do (`repair_waits_for_second_shard.py`).
 
 **Limits:** If the surviving documents cannot be indexed for another cause, the whole shard stays refused,
-with that cause in its errors, until the index is dropped. For a lost shard key, see `lost_shard_key_blocks_shard.md`. The session marks of a lost move are gone. Under a config primary of commit
+with that cause in its errors, until the index is dropped. For a lost shard key, see `lost_shard_key_blocks_shard.md`. For the session marks of a lost move, see `restore_shard_applied_retry_again.md`. Under a config primary of commit
 69cc460 nothing is compared.
 
 **Test:** `tests/regressions/operations/rolled_back_shard_contradicts_catalog.py`, `ShardRollbackScenario`.

@@ -2,11 +2,15 @@
 
 #include "backup/backup_files.h"
 #include "backup/cluster_snapshot.h"
+#include "backup/session_marks.h"
 #include "config/commands/index_plans.h"
 #include "config/commands/rename_plans.h"
 #include "messages/global_index.h"
 #include "runtime/executor.h"
+#include "shard/conversions.h"
 #include "shard/ownership/schema.h"
+#include "shard/records.pb.h"
+#include "shard/state/storage_keys.h"
 
 namespace waybill::backup {
 namespace {
@@ -106,15 +110,18 @@ class BackupJob {
       describe_cut();
     }
     std::vector<FileCopy> copies;
+    std::vector<Task<Status>> mark_copies;
     int index = 0;
     for (const auto& [name, collection] : snapshot_.get_catalog().collections) {
       const std::optional<std::string> name_in_cut = snapshot_.find_name_in_cut(collection);
       if (!is_resumed) describe_unfinished_drop(collection, name_in_cut);
       if (!name_in_cut) continue;
       if (!is_resumed) describe_collection(collection, *name_in_cut);
-      CO_RETURN_IF_ERROR(
-          plan_copies(collection, *manifest_.mutable_collections(index++), is_resumed, copies));
+      CollectionBackup& backup = *manifest_.mutable_collections(index++);
+      CO_RETURN_IF_ERROR(plan_copies(collection, backup, is_resumed, copies));
+      if (!is_resumed) mark_copies.push_back(copy_marks(collection, backup));
     }
+    CO_RETURN_IF_ERROR(co_await run_in_parallel(runtime_, std::move(mark_copies)));
     // Every shard gets its first lane before any gets a second.
     std::ranges::stable_sort(copies, {}, &FileCopy::lane);
     std::vector<Task<Status>> tasks;
@@ -199,11 +206,39 @@ class BackupJob {
     return {};
   }
 
+  // A mark moves with the ranges in which its session has written, so the owners have all of them.
+  Task<Status> copy_marks(const config::Collection& collection, CollectionBackup& backup) {
+    SessionMarkSet marks;
+    for (const ShardId owner : collection.get_table().get_owners()) {
+      const Mutex::Lock lock = co_await lock_lane(owner, 0);
+      storage::KeyRange range =
+          shard::make_incarnation_range(shard::high_water_mark_tag, collection.get_incarnation());
+      for (bool is_complete = false; !is_complete;) {
+        CO_ASSIGN_OR_RETURN(storage::ScanResult result,
+                            co_await snapshot_.scan_shard(owner, range));
+        for (const auto& [key, value] : result.entries) {
+          CO_ASSIGN_OR_RETURN(const auto stored, shard::parse_record<shard::HighWaterMark>(value));
+          messages::SessionMark mark;
+          mark.set_session(std::string(shard::split_key(shard::high_water_mark_tag, key).suffix));
+          mark.set_transaction_number(stored.transaction_number());
+          marks.add_mark(std::move(mark));
+        }
+        is_complete = result.is_complete;
+        range = std::move(result.remaining_range);
+      }
+    }
+    marks.merge_into(backup);
+    co_return Status();
+  }
+
+  // A lane serves one task at a time, or many collections would queue in the I/O budget.
+  Task<Mutex::Lock> lock_lane(ShardId shard, std::size_t lane) {
+    co_return co_await lane_mutexes_.try_emplace({shard, lane}, runtime_).first->second.lock();
+  }
+
   // Whenever this is suspended, the file's summary and the ranges' sizes describe durable bytes.
   Task<Status> copy_file(FileCopy copy) {
-    // A lane serves one file at a time, or many collections would queue in the I/O budget.
-    const Mutex::Lock lock =
-        co_await lane_mutexes_.try_emplace({copy.shard, copy.lane}, runtime_).first->second.lock();
+    const Mutex::Lock lock = co_await lock_lane(copy.shard, copy.lane);
     CO_ASSIGN_OR_RETURN(
         DocumentWriter opened,
         co_await run_in_background(

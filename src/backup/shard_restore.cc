@@ -6,6 +6,7 @@
 #include "backup/shard_losses.h"
 #include "document/shard_key_pattern.h"
 #include "messages/config_methods.h"
+#include "messages/load_marks.h"
 #include "query/index_specification.h"
 
 namespace waybill::backup {
@@ -15,6 +16,8 @@ namespace config_methods = messages::config_methods;
 namespace shard_methods = messages::shard_methods;
 using document::KeyInterval;
 using messages::CollectionSummary;
+
+constexpr int marks_per_request = 4096;
 
 bool is_same_cluster(const Manifest& manifest, const messages::ListShardsReply& shards,
                      const ShardRestoreOptions& options) {
@@ -145,9 +148,31 @@ class CollectionLoad {
       request.set_resume_key(reply.resume_key());
     }
     restore_.progress.step = "loading " + lost_.name();
+    // First, because accept-loss --ranges serves the documents of an interrupted load.
+    CO_RETURN_IF_ERROR(co_await load_marks(backup));
     std::vector<Task<Status>> loads;
     for (const DocumentFile& file : backup.files()) loads.push_back(load_file(file));
     co_return co_await run_in_parallel(restore_.runtime, std::move(loads));
+  }
+
+  Task<Status> load_marks(const CollectionBackup& backup) {
+    for (auto next = backup.marks().begin(); next != backup.marks().end();) {
+      messages::LoadMarksRequest request;
+      *request.mutable_identity() = identity_;
+      while (next != backup.marks().end() && request.marks_size() < marks_per_request)
+        *request.add_marks() = *next++;
+      const auto reply = co_await call_with_retries(restore_.runtime, restore_.shard,
+                                                    shard_methods::load_marks, request);
+      if (!reply.ok() && reply.error().code == ErrorCode::command_not_found) {
+        restore_.progress.notices.push_back(
+            fmt::format("{}: the shard runs an earlier release, which applies a retry of a "
+                        "restored write again.",
+                        lost_.name()));
+        break;
+      }
+      CO_RETURN_IF_ERROR(reply);
+    }
+    co_return Status();
   }
 
   Task<Status> load_file(const DocumentFile& file) {

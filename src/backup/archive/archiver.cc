@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "backup/archive/archive_files.h"
+#include "backup/archive/frame_spool.h"
 #include "messages/change_reader.h"
 #include "messages/config_methods.h"
 #include "messages/shard_record.h"
@@ -82,6 +83,12 @@ class Archiver {
     bool is_lost = false;
   };
 
+  // Where the next request continues.
+  struct ReadPosition {
+    messages::ChangeCursor cursor;
+    google::protobuf::RepeatedPtrField<messages::StalledTransaction> stalled_transactions;
+  };
+
   struct Source {
     // Returns the first period that has changes left to archive, or null.
     Period* find_unfinished_period() {
@@ -94,7 +101,15 @@ class Archiver {
     bool has_unrecorded_gap() const { return position == gap_end_time && written_time < position; }
     void move_to(HybridTime time) {
       position = time;
-      cursor = {};
+      read_position = {};
+      spool = {};
+    }
+    // True if the first spooled frame can lack no change.
+    bool has_complete_frame() const {
+      return !spool.is_empty() &&
+             std::ranges::all_of(read_position.stalled_transactions, [&](const auto& stalled) {
+               return stalled.after_time() >= spool.get_first_complete_time();
+             });
     }
 
     replication::ReplicaSetClient client;
@@ -108,7 +123,9 @@ class Archiver {
     HybridTime written_time{};
     // Of the last gap that this process has logged.
     std::optional<HybridTime> gap_end_time{};
-    messages::ChangeCursor cursor;
+    ReadPosition read_position{};
+    // The frames from `position` to `read_position`.
+    FrameSpool spool{};
     MonotonicTime last_fetch_time{};
     MonotonicTime next_fetch_time{};
     int unreadable_count = 0;
@@ -240,7 +257,16 @@ class Archiver {
         continue;
       }
       if (source.position < period->start_time) source.move_to(period->start_time);
-      Status status = co_await archive_frame(source, writer);
+      Status status = co_await drain_spool(source, writer);
+      if (status.ok()) status = co_await archive_frame(source, writer);
+      if (!status.ok() && status.error().code == ErrorCode::change_stream_history_lost &&
+          !source.spool.is_empty()) {
+        // The spool ends at the gap. What remains of it is read again, if the log still holds it.
+        WAYBILL_LOG(runtime_, warning, "archive_delayed", "replica_set={}: {}", name,
+                    status.error().message);
+        if (!source.has_complete_frame()) source.move_to(source.position);
+        continue;
+      }
       if (!status.ok() && !std::exchange(source.has_begun, true)) {
         // A new archive needs no older changes, so it does not wait for a member that may hold
         // them.
@@ -307,9 +333,12 @@ class Archiver {
                                    runtime_.get_deadline_after(request_timeout / 4));
   }
 
-  // Appends the source's next changes to `frame`, and advances `cursor`. Returns their bytes.
+  // Appends the source's next changes to `frame`, and advances `read_position`. Returns their
+  // bytes.
   Task<Result<std::size_t>> extend_frame(Source& source, ArchiveFrame& frame,
-                                         messages::ChangeCursor& cursor) {
+                                         ReadPosition& read_position,
+                                         std::vector<Change>& overdue_changes) {
+    auto& [cursor, stalled_transactions] = read_position;
     co_await sleep_until(runtime_, source.next_fetch_time);
     const MonotonicTime now = runtime_.get_monotonic_time();
     const Duration elapsed =
@@ -318,6 +347,8 @@ class Archiver {
     messages::ChangesRequest request;
     request.set_after_time(frame.complete_time());
     cursor.fill_request(request);
+    request.set_skips_stalled_transactions(true);
+    *request.mutable_stalled_transactions() = stalled_transactions;
     const HybridTime end_time = source.periods.rbegin()->second.end_time.value_or(HybridTime{});
     request.set_through_time(to_underlying(std::max(cluster_time_, end_time)));
     request.set_max_bytes(max_fetch_bytes);
@@ -329,12 +360,18 @@ class Archiver {
         })) {
       co_return messages::make_recovery_error(source.client.get_replica_set().name());
     }
+    if (!stalled_transactions.empty() && !reply.reports_stalled_transactions()) {
+      co_return make_error(ErrorCode::change_stream_history_lost,
+                           "a member of an earlier release cannot report stalled transactions");
+    }
     if (reply.complete_time() <= frame.complete_time()) co_return 0;
     const std::size_t byte_count = reply.ByteSizeLong();
     const auto pause =
         elapsed * std::int64_t{target_fetch_bytes} / static_cast<std::int64_t>(byte_count);
     source.next_fetch_time = reply.is_truncated() ? now : now + std::min(pause, poll_interval);
     cursor.advance(reply);
+    stalled_transactions = reply.stalled_transactions();
+    std::ranges::move(*reply.mutable_overdue_changes(), std::back_inserter(overdue_changes));
     frame.set_complete_time(reply.complete_time());
     for (Change& change : *reply.mutable_changes()) *frame.add_changes() = std::move(change);
     frame.mutable_recoveries()->MergeFrom(reply.recoveries());
@@ -343,19 +380,55 @@ class Archiver {
 
   Task<Status> archive_frame(Source& source, std::shared_ptr<ArchiveWriter> writer) {
     ArchiveFrame frame;
-    frame.set_after_time(to_underlying(source.position));
+    frame.set_after_time(source.spool.is_empty() ? to_underlying(source.position)
+                                                 : source.spool.get_last_complete_time());
     frame.set_complete_time(frame.after_time());
-    messages::ChangeCursor cursor = source.cursor;
+    ReadPosition read_position = source.read_position;
+    std::vector<Change> overdue_changes;
     const MonotonicTime end_time = source.last_fetch_time + poll_interval;
     std::size_t frame_bytes = 0;
     do {
-      const Result<std::size_t> byte_count = co_await extend_frame(source, frame, cursor);
+      const Result<std::size_t> byte_count =
+          co_await extend_frame(source, frame, read_position, overdue_changes);
       // The next frame meets a lasting failure again.
       if (!byte_count.ok() && frame_bytes == 0) co_return byte_count.error();
       if (!byte_count.ok()) break;
       frame_bytes += *byte_count;
     } while (source.next_fetch_time <= end_time && frame_bytes < max_fetch_bytes);
     if (frame_bytes == 0) co_return Status();
+    if (source.spool.is_empty() && read_position.stalled_transactions.empty() &&
+        overdue_changes.empty()) {
+      CO_RETURN_IF_ERROR(co_await write_frame(source, writer, std::move(frame)));
+    } else {
+      WAYBILL_PROBE(runtime_, "archive_frame_spooled");
+      CO_RETURN_IF_ERROR(
+          co_await source.spool.push_frame(runtime_, source.directory, std::move(frame)));
+      source.spool.add_overdue_changes(std::move(overdue_changes));
+    }
+    source.read_position = std::move(read_position);
+    source.has_begun = true;
+    co_return Status();
+  }
+
+  // Ends in time for the next request, because the set's log is trimmed meanwhile.
+  Task<Status> drain_spool(Source& source, std::shared_ptr<ArchiveWriter> writer) {
+    const MonotonicTime deadline = runtime_.get_deadline_after(poll_interval / 2);
+    while (source.has_complete_frame() && runtime_.get_monotonic_time() < deadline) {
+      Result<ArchiveFrame> frame = co_await source.spool.read_first_frame(runtime_);
+      if (!frame.ok()) {
+        source.move_to(source.position);
+        co_return std::move(frame).error();
+      }
+      // observe_finished_sets may move the source during either suspension.
+      if (source.spool.is_empty()) break;
+      CO_RETURN_IF_ERROR(co_await write_frame(source, writer, *std::move(frame)));
+      if (!source.spool.is_empty()) source.spool.pop_frame();
+    }
+    co_return Status();
+  }
+
+  Task<Status> write_frame(Source& source, std::shared_ptr<ArchiveWriter> writer,
+                           ArchiveFrame frame) {
     const HybridTime complete_time{frame.complete_time()};
     for (const Change& change : frame.changes()) observe_change(change);
     if (source.client.get_replica_set().id() == config_set_id_) add_finished_sets(frame);
@@ -365,8 +438,6 @@ class Archiver {
         [writer, frame = std::move(frame)] { return writer->append_frame(frame); }));
     observe_finished_sets(finished_set_times);
     source.position = source.written_time = complete_time;
-    source.cursor = cursor;
-    source.has_begun = true;
     co_return Status();
   }
 

@@ -9,6 +9,7 @@
 #include "backup/archive/document_replay.h"
 #include "backup/backup.h"
 #include "backup/backup_files.h"
+#include "backup/session_marks.h"
 #include "runtime/executor.h"
 
 namespace waybill::backup {
@@ -102,6 +103,13 @@ class RollForward : public std::enable_shared_from_this<RollForward> {
     std::map<int, std::uint64_t> bytes_by_range_index;
   };
 
+  struct ShardSummary {
+    // The result of read_set.
+    HybridTime last_entry_time{};
+    // By incarnation.
+    std::map<std::uint64_t, SessionMarkSet> marks;
+  };
+
   template <typename Function>
   Task<std::invoke_result_t<Function>> run_on_thread(Function function) {
     co_return co_await run_in_background(
@@ -132,6 +140,7 @@ class RollForward : public std::enable_shared_from_this<RollForward> {
     for (const CollectionBackup& backup : recorded.collections()) {
       CollectionBackup& output = *outputs_.at(get_incarnation(backup));
       *output.mutable_files() = backup.files();
+      *output.mutable_marks() = backup.marks();
       // The record of an earlier release has other ranges, whose sizes only guide the restore.
       if (std::ranges::equal(backup.ranges(), output.ranges(), {}, &RangeSummary::min,
                              &RangeSummary::min))
@@ -235,6 +244,8 @@ class RollForward : public std::enable_shared_from_this<RollForward> {
       if (base_.is_selection() && !is_in_base(incarnation)) continue;
       CollectionBackup& output = *manifest_.add_collections() = collection.backup;
       for (const std::string& bound : collection.bounds) output.add_ranges()->set_min(bound);
+      SessionMarkSet().merge_into(output,
+                                  get_elapsed_time(HybridTime{base_.time()}, options_.end_time));
       outputs_[incarnation] = &output;
     }
     if (!manifest_.is_selection() || !outputs_.empty()) return {};
@@ -276,9 +287,10 @@ class RollForward : public std::enable_shared_from_this<RollForward> {
   }
 
   Task<Status> add_shard(const CatalogReplay::Shard& shard) {
-    CO_ASSIGN_OR_RETURN(const HybridTime last_entry_time,
+    CO_ASSIGN_OR_RETURN(ShardSummary summary,
                         co_await run_on_thread([this, &shard] { return add_changes(shard); }));
-    record_last_entry_time(shard.record.set_id(), last_entry_time);
+    record_last_entry_time(shard.record.set_id(), summary.last_entry_time);
+    for (auto& [incarnation, marks] : summary.marks) marks.merge_into(*outputs_.at(incarnation));
     co_return Status();
   }
 
@@ -348,14 +360,21 @@ class RollForward : public std::enable_shared_from_this<RollForward> {
                             });
   }
 
-  // Returns the result of read_set.
-  Result<HybridTime> add_changes(const CatalogReplay::Shard& shard) const {
-    return read_set(shard.record.set_id(), get_shard_directory(options_.archive, shard),
-                    shard.start_time, shard.end_time.value_or(options_.end_time),
-                    [&](const Change& change) {
-                      if (!outputs_.contains(change.incarnation())) return Status();
-                      return partitions_->add_change(change);
-                    });
+  Result<ShardSummary> add_changes(const CatalogReplay::Shard& shard) const {
+    ShardSummary summary;
+    const auto add_change = [&](const Change& change) {
+      if (!outputs_.contains(change.incarnation())) return Status();
+      for (const messages::SessionMark& mark : change.marks()) {
+        summary.marks[change.incarnation()].add_mark(
+            mark, get_elapsed_time(HybridTime{change.time()}, options_.end_time));
+      }
+      return partitions_->add_change(change);
+    };
+    ASSIGN_OR_RETURN(
+        summary.last_entry_time,
+        read_set(shard.record.set_id(), get_shard_directory(options_.archive, shard),
+                 shard.start_time, shard.end_time.value_or(options_.end_time), add_change));
+    return summary;
   }
 
   Status add_base_documents(std::uint64_t incarnation, const DocumentFile& file) const {

@@ -6,6 +6,7 @@
 #include "shard/administration/config_record.h"
 #include "shard/global_index/backfill.h"
 #include "shard/ownership/catalog_changes.h"
+#include "shard/sessions/session_records.h"
 #include "shard/state/paced_read.h"
 #include "shard/statistics/statistics.h"
 #include "shard/write/document_writer.h"
@@ -95,6 +96,8 @@ LostRangeLoader::LostRangeLoader(LogContext& context, DocumentWriter& document_w
                           [this](auto&& request) { return begin_load(request); });
   server.register_handler(methods::load_documents,
                           [this](auto&& request) { return load_documents(request); });
+  server.register_handler(methods::load_marks,
+                          [this](auto&& request) { return load_marks(request); });
   server.register_handler(methods::finish_load,
                           [this](auto&& request) { return finish_load(request); });
 }
@@ -301,6 +304,34 @@ Status LostRangeLoader::stage_document(WriteBatch& write_batch, const Collection
   if (status.ok() || is_internal_code(status.error().code)) return status;
   refusals.emplace(item.key, status.error().message);
   return {};
+}
+
+Task<Result<messages::Acknowledgement>> LostRangeLoader::load_marks(
+    const messages::LoadMarksRequest& request) {
+  WriteBatch write_batch(context_);
+  IncarnationId incarnation{};
+  HighWaterMark mark;
+  const WriteBatch::Step begin_step = [&]() -> Status {
+    ASSIGN_OR_RETURN(const Collection* collection, find_load(request.identity()));
+    RETURN_IF_ERROR(require_loading(*collection));
+    incarnation = collection->schema->incarnation;
+    mark.Clear();
+    mark.set_state(HighWaterMark::EXPIRED);
+    mark.set_logged_time_ms(context_.catalog.get_logged_time_ms());
+    mark.set_bounds_key_version(collection->schema->key_version);
+    for (const KeyInterval& interval : collection->lost.get_intervals())
+      extend_key_bounds(mark, interval.min, interval.max);
+    return {};
+  };
+  const WriteBatch::ItemStep stage_mark = [&](std::size_t index) {
+    const messages::SessionMark& source = request.marks(static_cast<int>(index));
+    mark.set_transaction_number(source.transaction_number());
+    return stage_merged_mark(write_batch, make_high_water_mark_key(incarnation, source.session()),
+                             mark);
+  };
+  CO_RETURN_IF_ERROR(co_await write_batch.run_slices(request.marks_size(), begin_step, stage_mark));
+  CO_RETURN_IF_ERROR(co_await write_batch.wait_for_commit());
+  co_return messages::Acknowledgement();
 }
 
 Task<Result<messages::Acknowledgement>> LostRangeLoader::finish_load(

@@ -5,6 +5,7 @@
 #include <map>
 #include <span>
 
+#include "messages/load_marks.h"
 #include "messages/lost_ranges.h"
 #include "rpc/server.h"
 #include "shard/ownership/catalog.h"
@@ -38,6 +39,7 @@ class LostRangeLoader {
   Task<Result<messages::BeginLoadReply>> begin_load(const messages::BeginLoadRequest& request);
   Task<Result<messages::LoadDocumentsReply>> load_documents(
       const messages::LoadDocumentsRequest& request);
+  Task<Result<messages::Acknowledgement>> load_marks(const messages::LoadMarksRequest& request);
   Task<Result<messages::Acknowledgement>> finish_load(const messages::FinishLoadRequest& request);
 
   // Returns the collection if `identity` is its current load or, with `may_be_next`, can begin.

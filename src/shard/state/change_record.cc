@@ -3,6 +3,8 @@
 #include "base/work_sizes.h"
 #include "document/builder.h"
 #include "runtime/executor.h"
+#include "shard/conversions.h"
+#include "shard/records.pb.h"
 #include "shard/state/fragment_log.h"
 #include "shard/state/storage_keys.h"
 #include "storage/store/sorted_run.h"
@@ -256,6 +258,31 @@ Task<Status> decode_payload_records(RecordDecoder decode, const messages::Change
   co_return Status();
 }
 
+// A write logs its session's mark in the entry of its changes.
+Task<Status> decode_changes_and_marks(const messages::ChangeSource& source,
+                                      std::string_view payload, messages::ChangesReply& reply) {
+  const int first_index = reply.changes_size();
+  CO_RETURN_IF_ERROR(co_await decode_payload_records(decode_records, source, payload, reply));
+  std::map<std::uint64_t, Change*> changes_by_incarnation;
+  for (int index = first_index; index < reply.changes_size(); ++index)
+    changes_by_incarnation[reply.changes(index).incarnation()] = reply.mutable_changes(index);
+  if (changes_by_incarnation.empty()) co_return Status();
+  CO_ASSIGN_OR_RETURN(const std::vector<MutationView> mutations, view_payload(payload));
+  for (const MutationView& mutation : mutations) {
+    if ((mutation.kind != MutationKind::put && mutation.kind != MutationKind::put_uncached) ||
+        !mutation.key.starts_with(high_water_mark_tag))
+      continue;
+    const auto [incarnation, session] = split_key(high_water_mark_tag, mutation.key);
+    const auto found = changes_by_incarnation.find(to_underlying(incarnation));
+    if (found == changes_by_incarnation.end()) continue;
+    CO_ASSIGN_OR_RETURN(const auto stored, parse_record<HighWaterMark>(mutation.value));
+    messages::SessionMark& mark = *found->second->add_marks();
+    mark.mutable_session()->assign(session);
+    mark.set_transaction_number(stored.transaction_number());
+  }
+  co_return Status();
+}
+
 }  // namespace
 
 std::string encode_change_record(const Schema& schema, const Mutation& mutation,
@@ -305,6 +332,7 @@ bool lacks_changes(std::string_view payload) {
 
 Task<Status> decode_changes(const messages::ChangeSource& source, std::string_view payload,
                             messages::ChangesReply& reply) {
+  if (source.request.is_for_restore()) return decode_changes_and_marks(source, payload, reply);
   return decode_payload_records(decode_records, source, payload, reply);
 }
 

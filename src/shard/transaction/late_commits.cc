@@ -47,19 +47,52 @@ Task<Status> decode_timely_changes(const ChangeSource& source, std::string_view 
 
 }  // namespace
 
-Task<> LateCommits::wait_for_prepared() const {
+Transaction* LateCommits::find_oldest_prepared() const {
+  if (stalled_.empty()) return transactions_.find_oldest_prepared();
+  Transaction* oldest = nullptr;
+  for (const auto& [id, transaction] : transactions_.get_transactions()) {
+    if (transaction->applied_part_count == 0 || stalled_.contains(id)) continue;
+    if (oldest == nullptr ||
+        transaction->preceding_position.index < oldest->preceding_position.index)
+      oldest = transaction.get();
+  }
+  return oldest;
+}
+
+Task<> LateCommits::wait_for_prepared(const messages::ChangesRequest& request) {
   const MonotonicTime deadline = context_.runtime.get_deadline_after(max_prepared_wait);
   const HybridTime time = context_.replica.get_applied_time();
-  while (Transaction* const oldest = transactions_.find_oldest_prepared()) {
-    if (oldest->get_prepare_time() > time || !co_await oldest->get_condition().wait(deadline))
-      break;
+  while (Transaction* const oldest = find_oldest_prepared()) {
+    if (oldest->get_prepare_time() > time) co_return;
+    if (!co_await oldest->get_condition().wait(deadline)) break;
+  }
+  if (!request.skips_stalled_transactions()) co_return;
+  for (const auto& [id, transaction] : transactions_.get_transactions()) {
+    if (transaction->applied_part_count > 0 && transaction->get_prepare_time() <= time) {
+      stalled_.try_emplace(
+          id, std::max(transaction->preceding_position.time, HybridTime{request.after_time()}));
+    }
+  }
+}
+
+void LateCommits::find_ended_transactions(const messages::ChangesRequest& request) {
+  // This member may not have applied their prepares yet.
+  if (context_.replica.get_applied_index() + 1 < request.next_index()) return;
+  for (const messages::StalledTransaction& stalled : request.stalled_transactions()) {
+    const TransactionPointer transaction = transactions_.find_transaction(stalled.id());
+    if (!transaction || transaction->applied_part_count == 0)
+      ended_.insert(stalled_.extract(stalled.id()));
   }
 }
 
 Task<Result<ChangesReply>> LateCommits::read_changes(messages::ChangesRequest request,
                                                      const messages::ChangeTail& tail,
                                                      messages::GapReader has_gap) const {
-  if (request.max_bytes() > 0) co_await wait_for_prepared();
+  LateCommits late_commits = *this;
+  for (const messages::StalledTransaction& stalled : request.stalled_transactions())
+    late_commits.stalled_[stalled.id()] = HybridTime{stalled.after_time()};
+  if (request.max_bytes() > 0) co_await late_commits.wait_for_prepared(request);
+  late_commits.find_ended_transactions(request);
   std::uint64_t gap_end_time = 0;
   if (request.accepts_gap()) {
     CO_ASSIGN_OR_RETURN(const storage::Value horizon,
@@ -69,7 +102,7 @@ Task<Result<ChangesReply>> LateCommits::read_changes(messages::ChangesRequest re
       request.set_after_time(gap_end_time);
     }
   }
-  ChangeSource source{context_.runtime, context_.replica, request, &tail, this};
+  ChangeSource source{context_.runtime, context_.replica, request, &tail, &late_commits};
   CO_ASSIGN_OR_RETURN(ChangesReply reply,
                       co_await messages::read_changes(std::move(source), decode_timely_changes,
                                                       std::move(has_gap)));
@@ -78,23 +111,18 @@ Task<Result<ChangesReply>> LateCommits::read_changes(messages::ChangesRequest re
 }
 
 std::optional<replication::LogPosition> LateCommits::find_last_readable() const {
-  const Transaction* const oldest = transactions_.find_oldest_prepared();
+  const Transaction* const oldest = find_oldest_prepared();
   if (oldest == nullptr || oldest->applied_part_count == 0) return std::nullopt;
   return oldest->preceding_position;
 }
 
-Task<Status> LateCommits::add_changes(const ChangeSource& source, HybridTime after_time,
-                                      ChangesReply& reply) const {
-  storage::Store& store = context_.store;
-  const HybridTime end_time{reply.complete_time()};
-  if (end_time <= after_time) co_return Status();
-  CO_ASSIGN_OR_RETURN(const storage::Value last_marker, co_await store.get(commit_marker_key));
-  if (!last_marker) co_return Status();
-  storage::RangeReader reader(store,
+Task<Status> LateCommits::decode_commits(
+    const ChangeSource& source, HybridTime after_time, HybridTime end_time,
+    std::function<bool(std::string_view transaction_id)> is_selected, ChangesReply& reply) const {
+  storage::RangeReader reader(context_.store,
                               {make_late_commit_key(get_successor(after_time)),
                                make_late_commit_key(get_successor(end_time))},
                               context_.options.slice_documents);
-  const int timely_count = reply.changes_size();
   std::uint64_t previous_time = 0;
   std::uint32_t ordinal = 0;
   while (!reader.is_complete()) {
@@ -103,13 +131,14 @@ Task<Status> LateCommits::add_changes(const ChangeSource& source, HybridTime aft
       CO_ASSIGN_OR_RETURN(const auto record, parse_record<LateCommit>(value));
       const std::string_view suffix = std::string_view(key).substr(late_commit_tag.size());
       const auto time = load_big_endian<std::uint64_t>(suffix.data());
+      const std::string transaction_id(suffix.substr(sizeof(time)));
       if (std::exchange(previous_time, time) != time) ordinal = first_late_ordinal;
-      CO_ASSIGN_OR_RETURN(const std::vector<replication::EntryPointer> log_entries,
-                          co_await context_.replica.read_applied_entries(record.log_index(), 1));
       const int first_index = reply.changes_size();
-      if (record.change_count() > 0) {
-        CO_RETURN_IF_ERROR(co_await decode_commit(source, log_entries.front()->payload,
-                                                  std::string(suffix.substr(sizeof(time))), reply));
+      if (record.change_count() > 0 && is_selected(transaction_id)) {
+        CO_ASSIGN_OR_RETURN(const std::vector<replication::EntryPointer> log_entries,
+                            co_await context_.replica.read_applied_entries(record.log_index(), 1));
+        CO_RETURN_IF_ERROR(
+            co_await decode_commit(source, log_entries.front()->payload, transaction_id, reply));
       }
       for (int index = first_index; index < reply.changes_size(); ++index) {
         messages::Change& change = *reply.mutable_changes(index);
@@ -120,9 +149,47 @@ Task<Status> LateCommits::add_changes(const ChangeSource& source, HybridTime aft
       co_await yield_if_needed(context_.runtime);
     }
   }
-  CO_ASSIGN_OR_RETURN(const storage::Value horizon, co_await store.get(late_commit_horizon_key));
+  CO_ASSIGN_OR_RETURN(const storage::Value horizon,
+                      co_await context_.store.get(late_commit_horizon_key));
   if (get_successor(after_time) < decode_time(horizon))
     co_return make_error(ErrorCode::log_trimmed, "the records of late commits have expired");
+  co_return Status();
+}
+
+Task<Status> LateCommits::add_overdue_changes(const ChangeSource& source, HybridTime end_time,
+                                              ChangesReply& reply) const {
+  HybridTime after_time = end_time;
+  for (const auto& [id, time] : ended_) after_time = std::min(after_time, time);
+  if (after_time == end_time) co_return Status();
+  ChangesReply overdue;
+  const auto has_ended = [this](std::string_view id) { return ended_.contains(id); };
+  CO_RETURN_IF_ERROR(co_await decode_commits(source, after_time, end_time, has_ended, overdue));
+  for (messages::Change& change : *overdue.mutable_changes()) {
+    if (HybridTime{change.time()} > ended_.at(change.transaction_id()))
+      *reply.add_overdue_changes() = std::move(change);
+  }
+  co_return Status();
+}
+
+Task<Status> LateCommits::add_changes(const ChangeSource& source, HybridTime after_time,
+                                      ChangesReply& reply) const {
+  const HybridTime end_time{reply.complete_time()};
+  reply.set_reports_stalled_transactions(source.request.skips_stalled_transactions());
+  for (const auto& [id, time] : stalled_) {
+    if (time >= end_time) continue;
+    messages::StalledTransaction& stalled = *reply.add_stalled_transactions();
+    stalled.set_id(id);
+    stalled.set_after_time(to_underlying(time));
+  }
+  if (end_time <= after_time) co_return Status();
+  CO_ASSIGN_OR_RETURN(const storage::Value last_marker,
+                      co_await context_.store.get(commit_marker_key));
+  if (!last_marker) co_return Status();
+  CO_RETURN_IF_ERROR(co_await add_overdue_changes(source, after_time, reply));
+  const int timely_count = reply.changes_size();
+  // A stalled transaction may have committed during this request. The next one returns its changes.
+  const auto is_not_stalled = [this](std::string_view id) { return !stalled_.contains(id); };
+  CO_RETURN_IF_ERROR(co_await decode_commits(source, after_time, end_time, is_not_stalled, reply));
   if (reply.changes_size() == timely_count) co_return Status();
   WAYBILL_PROBE(context_.runtime, "late_commit_streamed");
   auto& changes = *reply.mutable_changes();
