@@ -25,6 +25,7 @@ def check_retry():
         if IS_CONTROL:
             arguments += ["--shard", format_shard(deployment, "shard1")]
         else:
+            arguments += ["--discard", "shard1"]
             for member in deployment.sets.pop("shard1"):
                 member.stop()
         reboot_set(deployment, "config", remove_data)
