@@ -97,8 +97,9 @@ Result<MemoryCharge> QueryMemory::add_charge(std::size_t byte_count) {
 bool QueryMemory::try_charge_batch(std::size_t byte_count) {
   if (byte_count <= batch_charge_.get_byte_count()) return true;
   std::optional<MemoryCharge> charge = get_budget().try_acquire(byte_count, get_limit_bytes() / 2);
-  if (charge) batch_charge_ = *std::move(charge);
-  return charge.has_value();
+  if (!charge) return false;
+  batch_charge_ = *std::move(charge);
+  return true;
 }
 
 Task<Status> QueryMemory::wait_for_batch(std::size_t byte_count, MonotonicTime deadline) {
