@@ -59,24 +59,29 @@ storage::Value pack_index_entries(std::span<const Mutation> entries) {
   return storage::make_value(std::move(bytes));
 }
 
-void merge_index_entries(std::vector<Mutation>& mutations) {
+std::vector<Mutation> make_index_runs(std::span<const Mutation> mutations) {
   if (static_cast<std::size_t>(std::ranges::count_if(mutations, is_index_change)) <
           min_merged_count ||
       std::ranges::count(mutations, MutationKind::remove_range, &Mutation::kind) > 0) {
-    return;
+    return {};
   }
   std::vector<SortedRun::Entry> entries;
+  for (const Mutation& mutation : mutations) {
+    if (is_index_change(mutation)) append_entries(mutation, entries);
+  }
+  return make_runs(std::move(entries));
+}
+
+void merge_index_entries(std::vector<Mutation>& mutations) {
+  std::vector<Mutation> runs = make_index_runs(mutations);
+  if (runs.empty()) return;
   auto first_entry = mutations.begin();
   for (auto mutation = mutations.begin(); mutation != mutations.end(); ++mutation) {
-    if (is_index_change(*mutation)) {
-      append_entries(*mutation, entries);
-      continue;
-    }
+    if (is_index_change(*mutation)) continue;
     if (!mutation->change_record.empty())
       mutation->index_entries = pack_index_entries({first_entry, mutation});
     first_entry = mutation + 1;
   }
-  std::vector<Mutation> runs = make_runs(std::move(entries));
   std::erase_if(mutations, is_index_change);
   std::ranges::move(runs, std::back_inserter(mutations));
   mutations.shrink_to_fit();

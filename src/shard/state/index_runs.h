@@ -16,6 +16,10 @@ namespace waybill::shard {
 // its document. For a background thread.
 void merge_index_entries(std::vector<Mutation>& mutations);
 
+// Returns the runs that have the effect of the index changes among `mutations`, or none if those
+// are few. For a background thread.
+std::vector<Mutation> make_index_runs(std::span<const Mutation> mutations);
+
 // Returns Mutation::index_entries for the mutations that precede a document.
 storage::Value pack_index_entries(std::span<const Mutation> entries);
 

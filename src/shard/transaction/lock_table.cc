@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "runtime/executor.h"
 #include "shard/ownership/ownership_check.h"
 #include "storage/store/sorted_run.h"
 
@@ -82,8 +83,29 @@ void LockTable::end_holder(Holder& holder) {
     while (entry->second != &holder) ++entry;
     prepare_times_.erase(entry);
   }
-  for (const auto& lock : std::exchange(holder.locks_, {})) locks_.erase(lock);
+  remove_locks(holder);
   holder.changed_.notify_all();
+}
+
+void LockTable::remove_locks(Holder& holder) {
+  constexpr std::size_t max_erased_count = 32'768;
+  const auto held_locks = std::exchange(holder.locks_, {});
+  if (held_locks.size() <= max_erased_count || held_locks.size() < locks_.size() / 4 * 3) {
+    for (const auto& lock : held_locks) locks_.erase(lock);
+    return;
+  }
+  // Copying the few other locks takes a fraction of the time of erasing these.
+  auto previous_locks = std::exchange(locks_, {});
+  if (previous_locks.size() > held_locks.size()) {
+    for (const auto& [key, other] : previous_locks) {
+      if (other == &holder) continue;
+      other->locks_.clear();
+      locks_.emplace_hint(locks_.end(), key, other);
+    }
+  }
+  for (auto lock = locks_.begin(); lock != locks_.end(); ++lock)
+    lock->second->locks_.push_back(lock);
+  destroy_in_background(runtime_, std::move(previous_locks));
 }
 
 bool LockTable::is_behind_barrier(std::string_view key) const {

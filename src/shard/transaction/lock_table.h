@@ -117,6 +117,7 @@ class LockTable {
  private:
   template <typename Predicate>
   Holder* find_holder(const storage::KeyRange& range, const Predicate& predicate) const;
+  void remove_locks(Holder& holder);
   Holder* find_write_blocker(const Schema& schema, const KeyAccess& access) const;
   Holder* find_entry_holder(std::string_view entry_key) const;
   // Returns when `holder` may be aborted, or no_deadline.

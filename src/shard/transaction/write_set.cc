@@ -82,6 +82,14 @@ void WriteSet::add_write(Write write, storage::Value first_event,
   ++version_;
   if (pins_.empty()) retained_bytes_ = 0;
   for (const Mutation& entry : index_entries) {
+    if (entry.kind == MutationKind::put_run) {
+      const auto run = std::make_shared<const storage::SortedRun>(entry.value);
+      for (std::size_t index = 0; index < run->size(); ++index) {
+        if (!changes_.find((*run)[index].key)) byte_count_ += (*run)[index].key.size();
+      }
+      changes_.put_run(run);
+      continue;
+    }
     if (!changes_.find(entry.key)) byte_count_ += entry.key.size();
     changes_.put(entry.key, entry.value, {});
   }

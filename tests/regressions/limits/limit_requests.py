@@ -11,8 +11,8 @@ MAX_DOCUMENT_BYTES = 16 * 2**20
 # The entries of one document with this many elements take nearly 16 MiB.
 ELEMENT_COUNT = 430_000
 TRANSACTION_DOCUMENT_COUNT = 10_000
-# Its compilation takes about 0.7 s, and two of them exceed the limit.
-SLOW_PATTERN = "(?i)" + "[\u0100-\U0010ffff]" * 150
+# Its compilation takes about twice the election timeout.
+SLOW_PATTERN = "(?i)" + "[\u0100-\U0010ffff]" * 100
 SLOW_FILTER = {"text": Regex(SLOW_PATTERN)}
 SLOW_EXPRESSION = {"$regexMatch": {"input": "$text", "regex": SLOW_PATTERN}}
 
