@@ -7,6 +7,7 @@
 #include "shard/global_index/entry_writer.h"
 #include "shard/index/index_entry.h"
 #include "shard/state/change_record.h"
+#include "shard/state/index_runs.h"
 #include "shard/state/write_batch.h"
 #include "shard/transaction/snapshot_reader.h"
 #include "shard/transaction/statements.h"
@@ -35,6 +36,8 @@ struct PlannedWrite {
   CompiledStatement::Effect effect;
   // Has only index entries.
   ChangePlan plan;
+  // The same changes, if they are many.
+  std::vector<Mutation> index_runs;
 };
 
 // The input of plan_write, for any thread.
@@ -77,6 +80,7 @@ Result<PlannedWrite> plan_write(const WriteInput& input, PlanLimits limits) {
                                .is_in_transaction = true,
                                .cluster_version = input.cluster_version},
                               limits, write.plan));
+  write.index_runs = make_index_runs(write.plan.mutations);
   return write;
 }
 
@@ -306,8 +310,10 @@ Task<Status> StatementWriter::apply_write(PlannedWrite& write, int index) {
   CO_RETURN_IF_ERROR(co_await lock_unique_keys(write));
   CO_RETURN_IF_ERROR(reader_.check_current());
   log_validation_warning(context_.runtime, write.plan);
+  std::span<const Mutation> index_entries = write.index_runs;
+  if (index_entries.empty()) index_entries = write.plan.mutations;
   CO_RETURN_IF_ERROR(context_.transactions.add_write(get_transaction(), std::move(change),
-                                                     std::move(first_event), write.plan.mutations));
+                                                     std::move(first_event), index_entries));
   if (write.plan.global_changes.empty()) co_return Status();
   co_return co_await context_.document_writer.get_entry_writer().add_transaction_holders(
       write.schema, write.key, new_document, write.plan.global_changes, request_);

@@ -6,7 +6,9 @@ from dataclasses import dataclass
 
 from bson import Regex
 from pymongo import DeleteOne, IndexModel, InsertOne, UpdateOne
+from pymongo.errors import OperationFailure
 
+WRITE_CONFLICT = 112
 MAX_DOCUMENT_BYTES = 16 * 2**20
 # The entries of one document with this many elements take nearly 16 MiB.
 ELEMENT_COUNT = 430_000
@@ -125,6 +127,41 @@ add_index_requests(
     1000,
 )
 add_index_requests("global_arrays", [IndexModel("tags", **{"global": True})], 200, 1000)
+
+
+def interleave_transactions(items, _):
+    """A large transaction reads its own index entries, and ends while another holds locks."""
+    client = items.database.client
+    with client.start_session() as small, client.start_session() as large:
+        small.start_transaction()
+        items.insert_one({"_id": 1, "tags": [-1]}, session=small)
+        with large.start_transaction():
+            items.insert_one({"_id": 0, "tags": list(range(40_000))}, session=large)
+            items.update_one(
+                {"_id": 0}, {"$set": {"tags": list(range(20_000, 60_000))}}, session=large
+            )
+            assert items.count_documents({"tags": 0}, session=large) == 0
+            assert items.count_documents({"tags": 59_999}, session=large) == 1
+            items.insert_one({"_id": 2, "tags": [0]}, session=large)
+        with large.start_transaction():
+            try:
+                items.insert_one({"_id": 3, "tags": [-1]}, session=large)
+                raise AssertionError("the small transaction has lost its lock")
+            except OperationFailure as error:
+                large.abort_transaction()
+                if error.code != WRITE_CONFLICT:
+                    raise
+        small.commit_transaction()
+    assert sorted(items.distinct("_id", {"tags": {"$in": [-1, 0, 20_000]}})) == [0, 1, 2]
+
+
+add_request(
+    "many_indexes",
+    "interleaved",
+    fill_with(indexes=[IndexModel("tags", unique=True)]),
+    interleave_transactions,
+    is_transactional=False,
+)
 
 
 def make_large_document():
