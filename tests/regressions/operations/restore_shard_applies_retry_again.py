@@ -54,7 +54,7 @@ def check_retry():
             send_deposit(10)
             backup_directory = take_backup(deployment)
 
-        if "--moved" in sys.argv:
+        if "--moved" in sys.argv and not IS_CONTROL:
             primary, survivor, _ = deployment.wait_for_members("shard0")
             wait_for_replication(deployment, primary, survivor)
             survivor.stop()
