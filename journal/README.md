@@ -155,3 +155,4 @@ The files describe the code at the time of the decision. [bugs/](bugs) has one w
 - [Performance before release b21c06d](performance_with_leases.md)
 - [Measurements before release b21c06d](release_measurements.md)
 - [Stalls and overload before commit b21c06d](stall_measurements.md)
+- [What the fixes after release 0.3.0 cost the main job](cost_of_fixes.md)

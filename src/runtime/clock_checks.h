@@ -55,6 +55,7 @@ class ClockChecks {
 
 // As ClockChecks::run_check. A runtime without a clock monitor trusts its host's clock.
 inline Task<bool> check_time_with_peer(Runtime& runtime, MonotonicTime deadline) {
+  // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): the monitor may end first.
   const std::shared_ptr<ClockChecks> checks = runtime.get_clock_checks();
   if (checks == nullptr) co_return true;
   co_return co_await checks->run_check(deadline);

@@ -91,7 +91,7 @@ Status charge_key_derivation(std::size_t byte_count) {
 }
 
 Status check_geometries(const query::IndexSpecification& index, ClusterVersion cluster_version,
-                        DocumentView document, DocumentView indexed_document) {
+                        DocumentView document, DocumentView indexed_document, bool is_restore) {
   const auto is_identical = [](ValueView left, ValueView right) {
     return left.is_identical(right);
   };
@@ -104,8 +104,10 @@ Status check_geometries(const query::IndexSpecification& index, ClusterVersion c
     for (const ValueView location : locations) {
       ASSIGN_OR_RETURN(const geo::Geometry geometry, parse_spherical_location(index, location));
       if (geometry.is_point()) continue;
-      const Result<geo::Shape> shape = geo::make_valid_shape(geometry);
-      if (!shape.ok()) return make_geometry_error(index, shape.error().message);
+      if (!is_restore) {
+        const Result<geo::Shape> shape = geo::make_valid_shape(geometry);
+        if (!shape.ok()) return make_geometry_error(index, shape.error().message);
+      }
       // A member of release 0.3.0 would not remove the entries with the document.
       if (cluster_version < ClusterVersion::release_0_4 &&
           !std::ranges::all_of(geometry.polygons, geo::is_valid_in_release_0_3))

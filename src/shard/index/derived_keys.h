@@ -17,9 +17,10 @@ Status charge_key_derivation(std::size_t byte_count);
 // Fails if a geometry that `index` takes from `document` is invalid, unless the geometries are
 // those of `indexed_document`. Only new entries are checked: release 0.3.0 has indexed some invalid
 // polygons, and their documents must remain possible to move, restore, update and delete.
+// A restore therefore checks only that every node of `cluster_version` can maintain the entries.
 Status check_geometries(const query::IndexSpecification& index, ClusterVersion cluster_version,
                         document::DocumentView document,
-                        document::DocumentView indexed_document = {});
+                        document::DocumentView indexed_document = {}, bool is_restore = false);
 
 // Requires field.is_derived(). Returns none if the document has nothing to index.
 Result<std::vector<document::Value>> derive_values(const query::IndexSpecification& index,

@@ -117,10 +117,11 @@ class ChangePlanner {
       if (index.has_incompatible_keys()) RETURN_IF_ERROR(keys);
       if (keys.ok()) old_keys = *std::move(keys);
     }
-    if (!new_keys.empty() && rules_.is_checked && !rules_.is_restore && is_selected(index)) {
+    if (!new_keys.empty() && rules_.is_checked && is_selected(index)) {
       RETURN_IF_ERROR(check_geometries(
           index.get_specification(), rules_.cluster_version, DocumentView(*change_.new_document),
-          old_keys.empty() ? DocumentView() : DocumentView(*change_.old_document)));
+          old_keys.empty() ? DocumentView() : DocumentView(*change_.old_document),
+          rules_.is_restore));
     }
     key_count_ += std::max(old_keys.size(), new_keys.size());
     const std::size_t new_key_count = new_keys.size();
