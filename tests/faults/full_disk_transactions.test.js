@@ -7,6 +7,7 @@ import { waitUntil } from '../harness/process.js';
 import { createShardedCollection } from '../harness/sharding.js';
 import { canMount, DiskFiller, mountSmallDisks } from '../harness/small_disks.js';
 
+const noSuchTransaction = 251;
 const outOfDiskSpace = 14031;
 const options = { skip: !canMount };
 // On shard0 and on shard1.
@@ -44,6 +45,8 @@ function isFinalDiskError(error) {
   assert.match(error.message, /shard0/);
   return error.errorLabels.length === 0;
 }
+
+const countElections = () => cluster.sumMetric(members, 'waybill_elections_total');
 
 const waitForFullCount = (count) =>
   waitUntil(
@@ -116,10 +119,15 @@ test('an exhausted disk fails commits with its error, and serves snapshots', opt
   for (const ids of [[fullId], [fullId, freeId], [freeId, fullId]]) {
     // The log and the store free some space when the writes stop.
     const error = await waitUntil('a commit fails', async () => {
+      const electionCount = await countElections();
       await exhaustDisks();
       return depositAll(...ids).then(
         () => ids.forEach((_id) => expected[_id === fullId ? 0 : 1]++),
-        (failure) => failure,
+        // A primary whose disk stalls hands over, which aborts its open transactions.
+        async (failure) =>
+          failure.code === noSuchTransaction && (await countElections()) > electionCount
+            ? null
+            : failure,
       );
     });
     assert.ok(isFinalDiskError(error), error);
