@@ -48,6 +48,17 @@ function isFinalDiskError(error) {
 
 const countElections = () => cluster.sumMetric(members, 'waybill_elections_total');
 
+/** A failover ends a snapshot, so `read` is repeated if it fails beside an election. */
+async function retryAfterElection(read) {
+  const electionCount = await countElections();
+  try {
+    return await read();
+  } catch (error) {
+    if ((await countElections()) === electionCount) throw error;
+    return retryAfterElection(read);
+  }
+}
+
 const waitForFullCount = (count) =>
   waitUntil(
     `${count} disks are full`,
@@ -131,8 +142,9 @@ test('an exhausted disk fails commits with its error, and serves snapshots', opt
       );
     });
     assert.ok(isFinalDiskError(error), error);
-    assert.deepEqual(await runOnce(readBalances), expected);
-    assert.deepEqual(await client.withSession({ snapshot: true }, readBalances), expected);
+    assert.deepEqual(await retryAfterElection(() => runOnce(readBalances)), expected);
+    const readSnapshot = () => client.withSession({ snapshot: true }, readBalances);
+    assert.deepEqual(await retryAfterElection(readSnapshot), expected);
     await depositAll(freeId);
     expected[1]++;
   }
