@@ -9,6 +9,8 @@ import { canMount, DiskFiller, mountSmallDisks } from '../harness/small_disks.js
 
 const noSuchTransaction = 251;
 const outOfDiskSpace = 14031;
+// SnapshotTooOld and SnapshotUnavailable.
+const snapshotErrorCodes = [239, 246];
 const options = { skip: !canMount };
 // On shard0 and on shard1.
 const [fullId, freeId] = [0, 100];
@@ -49,13 +51,14 @@ function isFinalDiskError(error) {
 const countElections = () => cluster.sumMetric(members, 'waybill_elections_total');
 
 /** A failover ends a snapshot, so `read` is repeated if it fails beside an election. */
-async function retryAfterElection(read) {
+async function retryAfterElection(read, retryCount = 2) {
   const electionCount = await countElections();
   try {
     return await read();
   } catch (error) {
-    if ((await countElections()) === electionCount) throw error;
-    return retryAfterElection(read);
+    const isRetryable = retryCount > 0 && snapshotErrorCodes.includes(error.code);
+    if (!isRetryable || (await countElections()) === electionCount) throw error;
+    return retryAfterElection(read, retryCount - 1);
   }
 }
 

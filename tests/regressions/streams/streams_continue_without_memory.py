@@ -1,8 +1,8 @@
 """S4, L12: streams get every event once, in order, from a router that cannot hold their changes.
 
 12 streams resume before a transaction of 6 MB on two shards, and further inserts. The router has
-room for about one such write among its running queries, and for none among its cursors. So the streams
-discard what they have read, and lose their cursors. --control has the default limits.
+room for about one such write among its running queries, and for none among its cursors. So the
+streams discard what they have read, and lose their cursors. --control has the default limits.
 """
 
 from concurrent.futures import ThreadPoolExecutor
