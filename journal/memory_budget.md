@@ -61,3 +61,8 @@ exceeding 966 MiB. Outside transactions, the primary now peaked at 272 MiB, with
 - The load of one document of up to 128 KiB, and a write's reference to a cached document, have no charge.
 - A router's client buffers and idle cursors keep their own accounts, because they are reclaimed from the largest holder and never waited for.
 - A stream of another collection still makes the member read a large write's fragments, one stream at a time. The entry that consumes them does not name its collections.
+
+## Still open: concurrent large updates
+
+In a run of all tests on commit 69fda31c, `concurrent_requests_stay_within_memory.py updates` took a primary to 330 MiB in `big_updates`, against the bound of 322. Earlier runs had peaked at 272 MiB.
+The cause is not known. The case keeps its limit, and is listed as open.
