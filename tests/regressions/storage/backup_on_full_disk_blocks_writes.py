@@ -57,7 +57,7 @@ def run_paused_backup(cluster):
     backup = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
     while not any(
         os.path.getsize(path) > 1 << 20
-        for path in glob.glob(f"{cluster.root}/backup/**", recursive=True)
+        for path in glob.glob(f"{cluster.root}/backup/*.bson*")
     ):
         if backup.poll() is not None:
             raise RuntimeError("the backup has ended before its pause")
