@@ -56,8 +56,7 @@ def run_paused_backup(cluster):
     command = [WAYBILL, "backup", *cluster.target_arguments, "--output", f"{cluster.root}/backup"]
     backup = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
     while not any(
-        os.path.getsize(path) > 1 << 20
-        for path in glob.glob(f"{cluster.root}/backup/*.bson*")
+        os.path.getsize(path) > 1 << 20 for path in glob.glob(f"{cluster.root}/backup/*.bson*")
     ):
         if backup.poll() is not None:
             raise RuntimeError("the backup has ended before its pause")
